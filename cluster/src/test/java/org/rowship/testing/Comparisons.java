@@ -1,5 +1,7 @@
 package org.rowship.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.rowship.operations.comparison.ComparisonProtocol;
@@ -15,8 +17,18 @@ import org.rowship.platform.config.OfficeDirectory;
 public final class Comparisons {
   private Comparisons() {}
 
-  /** Unlike {@code verify}, it does not wait for the changes that were saved before the call. */
+  public record Result(List<RowDifference> differences, long undecidedRowCount) {}
+
+  /** Requires that each row is decided. */
   public static List<RowDifference> findDifferences(TestCluster cluster) throws Exception {
+    Result result = compareCopies(cluster);
+    assertThat(result.undecidedRowCount()).isZero();
+    return result.differences();
+  }
+
+  /** Unlike {@code verify}, it does not wait for the changes that were saved before the call. */
+  public static Result compareCopies(TestCluster cluster) throws Exception {
+    long undecidedRowCount = 0;
     AdminClient client =
         new AdminClient(OfficeDirectory.open(cluster.getOffice("head").getDirectory()));
     List<RowDifference> differences = new ArrayList<>();
@@ -28,16 +40,17 @@ public final class Comparisons {
             TestCluster.TIMEOUT)) {
       snapshots.openSnapshots(TestCluster.TIMEOUT);
       for (var table : snapshots.getSnapshot(snapshots.getOffices().get(0)).tables()) {
-        new TableComparison(snapshots, null)
-            .compareRows(
-                table.id(),
-                page -> {
-                  differences.addAll(page);
-                  return true;
-                });
+        TableComparison comparison = new TableComparison(snapshots, null);
+        comparison.compareRows(
+            table.id(),
+            page -> {
+              differences.addAll(page);
+              return true;
+            });
+        undecidedRowCount += comparison.getUndecidedRowCount();
       }
       snapshots.requireAllOffices();
     }
-    return differences;
+    return new Result(differences, undecidedRowCount);
   }
 }

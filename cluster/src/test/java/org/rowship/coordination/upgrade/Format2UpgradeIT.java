@@ -108,7 +108,8 @@ class Format2UpgradeIT {
   @Test
   @Order(1)
   void offlineOfficeOpensAllThatItStored() throws Exception {
-    cluster.cutLink("depot-1");
+    // A cut link would deliver the bytes that it holds once it is healed.
+    cluster.kill("hub-1", AGENT);
     cluster.execute("depot-1", "UPDATE item SET name = 'unshipped' WHERE id = 101");
     cluster.kill("depot-1", AGENT);
     cluster.execute("depot-1", "UPDATE item SET name = 'outbox' WHERE id = 102");
@@ -129,7 +130,7 @@ class Format2UpgradeIT {
   @Test
   @Order(2)
   void releasedParentIsRefused() throws Exception {
-    cluster.healLink("depot-1");
+    cluster.runReleasedCommand("cluster", "start", "hub-1").assertSuccess();
     for (String office : List.of("hub-1", "depot-1")) {
       Waits.waitUntilAsserted(
           () ->
@@ -152,7 +153,7 @@ class Format2UpgradeIT {
 
   @Test
   @Order(3)
-  void officeBehindAHubOfFormat3IsNotCompared() throws Exception {
+  void officeBehindAHubOfFormat3FailsVerifyAndWait() throws Exception {
     cluster.kill("hub-1", AGENT);
     ReleasedBuild.runRowship(
             ReleasedVersion.FORMAT_3,
@@ -168,6 +169,9 @@ class Format2UpgradeIT {
                 .assertFailure("Differing rows: 0. Offices not compared: head.")
                 .stdout())
         .contains("head was not compared: it " + REFUSAL);
+    cluster
+        .runCommand("wait", "--office", "depot-1", "--timeout", "5s")
+        .assertFailure("head " + REFUSAL);
   }
 
   @Test

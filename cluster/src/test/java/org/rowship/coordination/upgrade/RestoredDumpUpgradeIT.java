@@ -30,6 +30,19 @@ class RestoredDumpUpgradeIT {
 
       cluster.execute("head", "INSERT INTO item VALUES (1)");
       cluster.waitUntilValue("depot", "SELECT count(*) FROM item", 1);
+
+      cluster.applyMigration("CREATE TABLE note (id int PRIMARY KEY)").assertSuccess();
+      cluster.waitUntilValue(
+          "depot",
+          "SELECT cause ~ 'ALTER DATABASE name OWNER TO' FROM rowship.migration_failure",
+          "t");
+      cluster.executeAsAdmin(
+          "depot",
+          "ALTER DATABASE %s OWNER TO %s"
+              .formatted(
+                  cluster.queryString("depot", "SELECT current_database()"),
+                  cluster.queryString("head", OWNER)));
+      cluster.waitUntilValue("depot", "SELECT to_regclass('public.note') IS NOT NULL", "t");
     }
   }
 

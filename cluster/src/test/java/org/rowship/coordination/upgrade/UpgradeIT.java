@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -41,6 +43,8 @@ class UpgradeIT {
       UNION ALL SELECT version || md5(encoded) || applied_at FROM rowship.migration ORDER BY 1
       """;
 
+  private static final String CONFLICT_STATES =
+      "SELECT string_agg(state, ' ' ORDER BY state) FROM rowship.conflict";
   private static final String ACQUIRE_NEW_KEY =
       "CALL rowship.acquire_token('rate', '{\"code\": \"new\"}', '100s')";
 
@@ -66,6 +70,9 @@ class UpgradeIT {
               """);
 
   @RegisterExtension static final DependentSteps steps = new DependentSteps(cluster);
+
+  /** A superseded entry exists only at an office that saw its edit lose. */
+  private static final Map<String, String> conflictStatesByOffice = new HashMap<>();
 
   private static String releasedSettings;
   private static Path dump;
@@ -96,6 +103,9 @@ class UpgradeIT {
         "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE row_key = '{\"id\": 1}'");
     cluster.runReleasedCommand("wait").assertSuccess();
     storedState = cluster.queryStrings("depot-2", STORED_STATE);
+    for (String office : cluster.getOfficeNames()) {
+      conflictStatesByOffice.put(office, cluster.queryString(office, CONFLICT_STATES));
+    }
     releasedSettings =
         Files.readString(cluster.getOffice("depot-1").getDirectory().resolve("office.yaml"));
     dump = new Backups(cluster, "depot-2").createDump();
@@ -165,7 +175,7 @@ class UpgradeIT {
         () ->
             assertThat(cluster.runCommand("status", "--office", "depot-2").stdout())
                 .contains("0.4.0")
-                .doesNotContain("rowship upgrade"));
+                .doesNotContain("its upgrade needs a superuser"));
   }
 
   @Test
@@ -230,10 +240,10 @@ class UpgradeIT {
     cluster.waitUntilConverged();
     cluster.runCommand("verify").assertSuccess();
     for (String office : cluster.getOfficeNames()) {
-      cluster.waitUntilValue(
-          office,
-          "SELECT string_agg(state, ' ' ORDER BY state) FROM rowship.conflict",
-          "open open open resolved");
+      assertThat(cluster.queryString(office, CONFLICT_STATES))
+          .as(office)
+          .startsWith("open open open resolved")
+          .isEqualTo(conflictStatesByOffice.get(office));
     }
   }
 

@@ -11,12 +11,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.operations.comparison.SnapshotSet;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
+import org.rowship.testing.Comparisons;
 import org.rowship.testing.TestCluster;
 
 /** A comparison is right although a row lock delays a loser, a resolution or a new office. */
 class ChangesInTransitIT {
   private static final String OPEN_LOSERS =
-      "SELECT coalesce(string_agg(losing_row ->> 'note', ','), '') FROM rowship.conflict WHERE state = 'open'";
+      "SELECT coalesce(string_agg(DISTINCT losing_row ->> 'note', ','), '') FROM rowship.conflict WHERE state = 'open'";
   private static final String RESOLVE =
       "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE state = 'open'";
 
@@ -49,7 +50,7 @@ class ChangesInTransitIT {
   void ignoresAResolutionThatOvertakesItsLoser() throws Exception {
     cluster.waitUntilConverged();
     try (Connection atEast = lockRow("east", 8)) {
-      resolveLoserInTransit(2);
+      resolveLoserInTransit("id = 2");
       assertThat(findDifferences(cluster)).isEmpty();
       atEast.rollback();
     }
@@ -59,13 +60,33 @@ class ChangesInTransitIT {
   void ignoresThePredecessorOfADeletedLoserInTransit() throws Exception {
     cluster.waitUntilConverged();
     try (Connection atEast = lockRow("east", 8)) {
-      resolveLoserInTransit(4);
+      resolveLoserInTransit("id = 4");
       // As retention does with resolved_conflict_age = 0.
       for (String office : List.of("head", "west")) {
         cluster.executeAsAdmin(
             office, "DELETE FROM rowship.conflict_entry WHERE row_key -> 'id' = '4'");
       }
       assertThat(findDifferences(cluster)).isEmpty();
+      atEast.rollback();
+    }
+  }
+
+  /** 400 rows times 401 changes in transit exceed the pairs that a comparison tries. */
+  @Test
+  void reportsNoRowThatItCannotDecide() throws Exception {
+    cluster.execute("head", "INSERT INTO item SELECT generate_series(1001, 1400)");
+    cluster.waitUntilConverged();
+    try (Connection atEast = lockRow("east", 8)) {
+      resolveLoserInTransit("id > 1000");
+      for (String office : List.of("head", "west")) {
+        cluster.executeAsAdmin(
+            office, "DELETE FROM rowship.conflict_entry WHERE (row_key -> 'id')::int > 1000");
+      }
+
+      Comparisons.Result result = Comparisons.compareCopies(cluster);
+
+      assertThat(result.differences()).isEmpty();
+      assertThat(result.undecidedRowCount()).isBetween(1L, 399L);
       atEast.rollback();
     }
   }
@@ -121,18 +142,18 @@ class ChangesInTransitIT {
   }
 
   /** Resolves the second of two successive losers, which the caller's lock of row 8 delays. */
-  private static void resolveLoserInTransit(int id) throws Exception {
+  private static void resolveLoserInTransit(String condition) throws Exception {
     try (Connection atWest = lockRow("west", 9)) {
       cluster.execute("head", "UPDATE item SET note = gen_random_uuid() WHERE id = 9");
       for (int index = 0; index < 3; index++) {
-        cluster.execute("head", "UPDATE item SET note = gen_random_uuid() WHERE id = " + id);
+        cluster.execute("head", "UPDATE item SET note = gen_random_uuid() WHERE " + condition);
       }
-      cluster.execute("west", "UPDATE item SET note = 'first' WHERE id = " + id);
+      cluster.execute("west", "UPDATE item SET note = 'first' WHERE " + condition);
       cluster.waitUntilValue("east", OPEN_LOSERS, "first");
       cluster.execute(
           "west",
-          "UPDATE item SET note = 'second' WHERE id = %s; UPDATE item SET note = gen_random_uuid() WHERE id = 8"
-              .formatted(id));
+          "UPDATE item SET note = 'second' WHERE %s; UPDATE item SET note = gen_random_uuid() WHERE id = 8"
+              .formatted(condition));
       cluster.waitUntilValue("head", OPEN_LOSERS, "second");
       atWest.rollback();
     }

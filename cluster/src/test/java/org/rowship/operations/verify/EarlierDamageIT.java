@@ -17,16 +17,17 @@ class EarlierDamageIT {
             .withSeed("INSERT INTO item SELECT n, 'seed' FROM generate_series(1, 3000) n")
             .withExpectedDamage()
             .startReleased()) {
-      cluster.execute("head", "DELETE FROM item WHERE id = 3");
-      cluster.waitUntilConverged();
+      cluster.execute("head", "DELETE FROM item WHERE id = 3; INSERT INTO item VALUES (3001)");
+      cluster.runReleasedCommand("wait").assertSuccess();
       cluster.executeAsAdmin(
           "depot", "SET session_replication_role = replica; DELETE FROM public.item WHERE id = 1");
       cluster.executeAsAdmin(
-          "head", "SET session_replication_role = replica; DELETE FROM public.item WHERE id = 2");
+          "head",
+          "SET session_replication_role = replica; DELETE FROM public.item WHERE id = 3001");
       cluster.runReleasedCommand("verify").assertFailure("Differing rows: 2.");
       cluster.upgradeAllOffices();
-      cluster.waitUntilValue("depot", "SELECT count(*) FROM item", 2999);
-      cluster.waitUntilValue("head", "SELECT count(*) FROM item", 2999);
+      cluster.waitUntilValue("depot", "SELECT count(*) FROM item", 3000);
+      cluster.waitUntilValue("head", "SELECT count(*) FROM item", 3000);
       cluster.runCommand("verify").assertSuccess();
     }
   }

@@ -85,6 +85,30 @@ class DamagedChunkIT {
   }
 
   @Test
+  void keepsIntactSegmentsThatNoOtherOfficeHas() throws Exception {
+    long rowCount = cluster.queryLong("head", "SELECT count(*) FROM item");
+    try (Connection blocker = cluster.connectAsAdmin("head")) {
+      Sql.execute(blocker, "BEGIN; LOCK TABLE public.item IN SHARE MODE");
+      cluster.execute("depot", "INSERT INTO item VALUES (7, 'destroyed')");
+      waitUntilLogged("head", "destroyed");
+      cluster.execute("depot", INSERT_1_MB);
+      cluster.execute("depot", "INSERT INTO item VALUES (8, 'intact')");
+      waitUntilLogged("head", "intact");
+      damageValue("head", "destroyed");
+    }
+    cluster.deleteDisk("depot");
+    cluster.start("head", ProcessKind.AGENT);
+    cluster.start("depot", ProcessKind.BOTH);
+
+    cluster.runCommand("wait").assertSuccess();
+
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryLong(office, "SELECT count(*) FROM item")).isEqualTo(rowCount + 1001);
+    }
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.withheld_segment")).isZero();
+  }
+
+  @Test
   void takesNoHistorySampleFromDamagedSegment() throws Exception {
     cluster.execute("head", "INSERT INTO item VALUES (6, 'sampled')");
     cluster.waitUntilConverged();

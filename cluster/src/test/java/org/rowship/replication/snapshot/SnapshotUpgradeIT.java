@@ -36,7 +36,7 @@ class SnapshotUpgradeIT {
           Files.writeString(
               cluster.getDirectory().resolve("drop.sql"), "ALTER TABLE shipment DROP remark");
       cluster.runReleasedCommand("schema", "apply", script.toString()).assertSuccess();
-      cluster.waitUntilConverged();
+      cluster.runReleasedCommand("wait").assertSuccess();
       cluster.execute("depot", "VACUUM FULL shipment");
       cluster.executeAsAdmin(
           "depot",

@@ -23,7 +23,7 @@ class SurplusTombstoneIT {
       cluster.execute("depot", "DELETE FROM item");
       cluster.execute("head", "UPDATE item SET name = 'winner' WHERE id < 3");
       cluster.healLink("depot");
-      cluster.waitUntilConverged();
+      cluster.runReleasedCommand("wait").assertSuccess();
 
       replaceLoserByTombstone(cluster, 1);
       cluster.upgradeAllOffices();

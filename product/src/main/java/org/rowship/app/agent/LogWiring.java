@@ -65,6 +65,18 @@ final class LogWiring {
         "retirement-repair",
         RETIREMENT_INTERVAL,
         () -> RetirementRepair.repairRows(office.pool, office.topology.get(), office.officeId));
+    if (office.withheldSegments.isPending()) {
+      office.tasks.startPeriodic(
+          "withheld-segments",
+          OfficeContext.REFRESH_INTERVAL,
+          () -> {
+            if (office.withheldSegments.isPending() && peers.getUnmergedNeighborIds().isEmpty()) {
+              try (Connection connection = office.database.connect()) {
+                office.withheldSegments.restoreSegments(connection);
+              }
+            }
+          });
+    }
     IndexFunctions indexFunctions = new IndexFunctions(office.catalogs);
     office.tasks.startPeriodic(
         "index-functions",

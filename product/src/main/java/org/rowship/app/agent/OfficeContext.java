@@ -24,6 +24,7 @@ import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.PostgresSegmentStore;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.log.VersionVectorStore;
+import org.rowship.storage.log.WithheldSegments;
 
 /** The storage and the executors of one session, on which each wiring class builds. */
 final class OfficeContext {
@@ -53,6 +54,7 @@ final class OfficeContext {
   final SegmentLog log;
   final LogWriter writer;
   final LogFlusher flusher;
+  final WithheldSegments withheldSegments;
 
   /** Claims the database and loads the durable state. */
   OfficeContext(OfficeDirectory directory, TaskGroup tasks, BooleanSupplier isCatchingUp)
@@ -92,6 +94,7 @@ final class OfficeContext {
     writer =
         new LogWriter(officeId, log, applied, new CommitTimer(isCatchingUp, this::getParentId));
     flusher = new LogFlusher(log, applied);
+    withheldSegments = new WithheldSegments(claimConnection, writer, log::getLogged);
   }
 
   int getParentId() {

@@ -102,6 +102,7 @@ final class Operations implements AutoCloseable {
             () ->
                 antiEntropy.expediteUrgentWork()
                     || tokens.isRestoringEdits()
+                    || office.withheldSegments.isPending()
                     || pool.call(PendingPublications::hasPendingRows),
             () -> pool.call(DatabaseProbes::hasUnadoptedRows),
             () ->
@@ -114,7 +115,7 @@ final class Operations implements AutoCloseable {
     tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));
     session.startLateEdits(changes -> LossDetector.findLostChanges(probes, changes));
     session.startMigrations(() -> LossDetector.findSurvivingChanges(probes));
-    tasks.register(probes.registerEndpoint(admin));
+    tasks.register(probes.registerEndpoint(admin, releases::getReleases));
     admin.setUnavailableCause(null);
     tasks.<AutoCloseable>register(() -> admin.setUnavailableCause(CONNECTING));
   }

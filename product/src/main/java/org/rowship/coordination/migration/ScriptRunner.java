@@ -37,6 +37,9 @@ final class ScriptRunner {
       WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND t.definition IS NOT NULL
       """;
 
+  private static final String LOST_OWNER_REMEDY =
+      "; if this database has lost its owner in the restore of a dump, run ALTER DATABASE name OWNER TO role as a superuser";
+
   private ScriptRunner() {}
 
   /** Runs a script that the head office has accepted, while {@code copies} hold rows. */
@@ -136,6 +139,9 @@ final class ScriptRunner {
     boolean isInTrigger =
         String.valueOf(error.getWhere()).matches("(?s).*rowship\\.(stamp|capture_[a-z]+)_\\d+.*");
     String detail = error.getDetail() == null ? "" : " (" + error.getDetail() + ")";
+    if (String.valueOf(error.getMessage()).matches("permission denied for (schema|database) .*")) {
+      detail += LOST_OWNER_REMEDY;
+    }
     return new SQLException(
         isInTrigger ? WRITES_ROWS : error.getMessage() + detail, failure.getSQLState(), failure);
   }

@@ -26,6 +26,7 @@ import org.rowship.storage.catalog.SchemaScripts;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
+import org.rowship.storage.log.MissingChecksums;
 import org.rowship.storage.store.SurplusTombstones;
 
 /**
@@ -227,6 +228,8 @@ public final class DatabaseUpgrade {
       InvalidTokenKeys.deleteTokens(connection, CatalogReader.readCatalog(connection));
       InlineLateEdits.storeInChunks(connection, officeId);
     }
+    // An upgrade to format 3 has left them missing too.
+    MissingChecksums.addChecksums(connection);
     SchemaScripts.runNewScripts(connection, "upgrade/format3/after", officeId);
     SchemaScripts.runNewScripts(connection, "upgrade/format4/after", officeId);
     Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");

@@ -41,6 +41,7 @@ final class ResolvedLosers {
   private final SnapshotSet snapshots;
   private final int tableId;
   private final VersionVector inTransit;
+  private final Set<String> undecidedKeys = new HashSet<>();
   private long remainingCandidateCount = MAX_CANDIDATE_COUNT;
 
   /** A change in transit that may be a loser of {@code key}. */
@@ -69,13 +70,7 @@ final class ResolvedLosers {
    */
   List<RowDifference> filterDifferences(List<RowDifference> differences)
       throws InterruptedException {
-    Set<Long> ids = new HashSet<>();
-    for (RowDifference difference : differences) {
-      difference.copies().values().stream()
-          .flatMap(copy -> copy.digests().stream())
-          .filter(this::isDeliveredLoser)
-          .forEach(loser -> ids.add(computeConflictId(difference.key(), loser.toId())));
-    }
+    Set<Long> ids = listLoserIds(differences);
     if (ids.isEmpty() || inTransit.isEmpty()) {
       return differences;
     }
@@ -93,6 +88,25 @@ final class ResolvedLosers {
   }
 
   /**
+   * Returns whether only the losers of a filtered {@code difference} differ, and too many changes
+   * are in transit to tell whether one of them explains that.
+   */
+  boolean isUndecided(RowDifference difference) {
+    return undecidedKeys.contains(difference.key());
+  }
+
+  private Set<Long> listLoserIds(List<RowDifference> differences) {
+    Set<Long> ids = new HashSet<>();
+    for (RowDifference difference : differences) {
+      difference.copies().values().stream()
+          .flatMap(copy -> copy.digests().stream())
+          .filter(this::isDeliveredLoser)
+          .forEach(loser -> ids.add(computeConflictId(difference.key(), loser.toId())));
+    }
+    return ids;
+  }
+
+  /**
    * Returns the resolved losers in transit of the keys whose losers differ. A conflict ID is a hash
    * of the key and the change ID, so it tries each change in transit with each key.
    */
@@ -100,8 +114,12 @@ final class ResolvedLosers {
       throws InterruptedException {
     Map<Long, Candidate> candidates = new HashMap<>();
     long changeCount = inTransit.getCount();
-    for (RowDifference difference : differences) {
-      if (changeCount <= remainingCandidateCount && hasDifferentLosers(difference)) {
+    for (RowDifference difference : Iterables.filter(differences, this::hasDifferentLosers)) {
+      if (changeCount > remainingCandidateCount) {
+        if (!differsWithout(difference, listLoserIds(List.of(difference)), List.of())) {
+          undecidedKeys.add(difference.key());
+        }
+      } else {
         remainingCandidateCount -= changeCount;
         inTransit.forEach(
             (origin, counters) ->

@@ -160,6 +160,10 @@ public final class SnapshotSet implements AutoCloseable {
     }
   }
 
+  boolean belongsToAntiEntropy() {
+    return mode != ComparisonProtocol.Mode.FOREGROUND;
+  }
+
   public List<Office> getOffices() {
     return List.copyOf(offices);
   }

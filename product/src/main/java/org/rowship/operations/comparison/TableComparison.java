@@ -37,6 +37,7 @@ public final class TableComparison {
   private final @Nullable KeyRange range;
   private long rowCount;
   private long scanMillis;
+  private long undecidedRowCount;
 
   /** Receives a page of differences, and returns whether to look for more. */
   @FunctionalInterface
@@ -63,12 +64,30 @@ public final class TableComparison {
     return keysInTransit.size();
   }
 
+  /** Returns how many rows were omitted because they may or may not differ. */
+  public long getUndecidedRowCount() {
+    return undecidedRowCount;
+  }
+
   /** Returns false if {@code consumer} stopped it before the last difference. */
   public boolean compareRows(int tableId, Consumer consumer)
       throws IOException, InterruptedException {
     ResolvedLosers resolvedLosers = new ResolvedLosers(snapshots, tableId);
     return compareHeads(
-        tableId, differences -> consumer.accept(resolvedLosers.filterDifferences(differences)));
+        tableId,
+        differences -> {
+          List<RowDifference> remaining = resolvedLosers.filterDifferences(differences);
+          // Anti-entropy merges the heads of an undecided row, which is right in either case.
+          List<RowDifference> decided =
+              remaining.stream()
+                  .filter(
+                      difference ->
+                          snapshots.belongsToAntiEntropy()
+                              || !resolvedLosers.isUndecided(difference))
+                  .toList();
+          undecidedRowCount += remaining.size() - decided.size();
+          return consumer.accept(decided);
+        });
   }
 
   private boolean compareHeads(int tableId, Consumer consumer)

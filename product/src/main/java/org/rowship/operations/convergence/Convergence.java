@@ -13,6 +13,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.status.DelayText;
 import org.rowship.operations.status.NetworkStatus;
@@ -181,6 +182,9 @@ public final class Convergence {
     Probe probe = new Probe(captured ? target : null, timeout.toMillis(), Set.of());
     try {
       Probe.Result result = client.call(Probe.ENDPOINT, probe, timeout.plus(RESPONSE_MARGIN));
+      if (result.unadoptedIds() == null) {
+        throw new IOException(FormatVersion.describeUnsupportedPeer("the running agent"));
+      }
       unavailability = null;
       activeIds = result.activeIds();
       repairingIds.addAll(result.repairingIds());

@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeRelease;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.merge.Merger;
 import org.rowship.platform.admin.AdminException;
@@ -87,8 +89,27 @@ public final class ProbeService {
   }
 
   /** Serves {@link Convergence} until the result is closed. */
-  public AutoCloseable registerEndpoint(AdminServer admin) {
-    return admin.register(Probe.ENDPOINT, this::runProbe);
+  public AutoCloseable registerEndpoint(
+      AdminServer admin, Supplier<Map<Integer, OfficeRelease>> releases) {
+    return admin.register(Probe.ENDPOINT, probe -> runCheckedProbe(probe, releases.get()));
+  }
+
+  /**
+   * An office of release 0.3.0 forwards the answers of older ones, which omit their rows that are
+   * set aside. The caller repeats a refused probe, so an outdated entry in {@code releases} only
+   * delays it.
+   */
+  private Probe.Result runCheckedProbe(Probe probe, Map<Integer, OfficeRelease> releases)
+      throws InterruptedException, AdminException {
+    Probe.Result result = runProbe(probe);
+    for (int officeId : result.doneIds()) {
+      OfficeRelease release = releases.get(officeId);
+      if (release != null && release.formatVersion() < FormatVersion.OLDEST_PEER) {
+        throw AdminException.createUnavailable(
+            FormatVersion.describeUnsupportedPeer(replication.getTopology().getName(officeId)));
+      }
+    }
+    return result;
   }
 
   Probe.Result runProbe(Probe probe) throws InterruptedException, AdminException {

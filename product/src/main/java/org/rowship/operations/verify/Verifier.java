@@ -119,7 +119,10 @@ public final class Verifier {
                     problems.add(new SnapshotSet.Problem(problem.office(), problem.message())));
       }
       return new VerifyReport(
-          verifier.differingRowCount == 0 && problems.isEmpty() && schemaDifferences.isEmpty(),
+          verifier.differingRowCount == 0
+              && VerifyReport.countUndecidedRows(tables) == 0
+              && problems.isEmpty()
+              && schemaDifferences.isEmpty(),
           (System.nanoTime() - startNanos) / 1e9,
           snapshots.getOffices().stream().map(Office::name).toList(),
           tables,
@@ -228,6 +231,7 @@ public final class Verifier {
         comparison.getRowCount(),
         comparison.getInTransitRowCount(),
         differingRowCount - previousCount,
+        comparison.getUndecidedRowCount(),
         isComplete);
   }
 

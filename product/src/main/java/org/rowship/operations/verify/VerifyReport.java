@@ -32,6 +32,8 @@ public record VerifyReport(
    * The counts of one table.
    *
    * @param inTransitRowCount rows that were compared only between offices with the same changes
+   * @param undecidedRowCount rows whose losers differ while too many changes are in transit to tell
+   *     whether that is a fault
    * @param complete false if there may be more than {@code differingRowCount} differing rows
    */
   public record TableResult(
@@ -39,6 +41,7 @@ public record VerifyReport(
       long rowCount,
       long inTransitRowCount,
       long differingRowCount,
+      long undecidedRowCount,
       boolean complete) {}
 
   /**
@@ -92,7 +95,7 @@ public record VerifyReport(
       return "All %s copies are identical (%s)."
           .formatted(offices.size(), Units.formatSeconds(elapsedSeconds));
     }
-    return "Differing rows: %s%s. Offices not compared: %s.%s"
+    return "Differing rows: %s%s. Offices not compared: %s.%s%s"
         .formatted(
             tables.stream().allMatch(TableResult::complete) ? "" : "at least ",
             Units.formatCount(tables.stream().mapToLong(TableResult::differingRowCount).sum()),
@@ -101,7 +104,16 @@ public record VerifyReport(
                 : String.join(", ", problems.stream().map(Problem::office).toList()),
             schemaDifferences.isEmpty()
                 ? ""
-                : " Schema differences: " + schemaDifferences.size() + ".");
+                : " Schema differences: " + schemaDifferences.size() + ".",
+            countUndecidedRows(tables) == 0
+                ? ""
+                : " Undecided rows: "
+                    + Units.formatCount(countUndecidedRows(tables))
+                    + ". Too many changes are in transit to compare their losers; run 'rowship wait' and repeat the command.");
+  }
+
+  static long countUndecidedRows(List<TableResult> tables) {
+    return tables.stream().mapToLong(TableResult::undecidedRowCount).sum();
   }
 
   private static void appendLine(StringBuilder text, String line) {

@@ -2,12 +2,14 @@ package org.rowship.storage.catalog;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.platform.database.SqlStates;
@@ -81,8 +83,9 @@ public final class Catalog {
    * Returns those of {@code changes} from which a migration discards values that the head office
    * had not seen, each in the schema version before that migration.
    */
-  public Map<DiscardedColumns, List<Change>> groupByDiscardedColumns(List<Change> changes) {
-    return history.groupByDiscardedColumns(changes);
+  public Map<DiscardedColumns, List<Change>> groupByDiscardedColumns(
+      Supplier<Connection> connection, List<Change> changes) throws SQLException {
+    return history.groupByDiscardedColumns(connection, this, changes);
   }
 
   /** Returns whether a migration has removed the table of {@code change}. */

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,30 +75,48 @@ public final class SchemaVersionHistory {
   }
 
   /** See {@link Catalog#groupByDiscardedColumns}. */
-  Map<DiscardedColumns, List<Change>> groupByDiscardedColumns(List<Change> changes) {
-    if (discardedBySchemaVersionId.isEmpty()) {
+  Map<DiscardedColumns, List<Change>> groupByDiscardedColumns(
+      Supplier<Connection> connection, Catalog catalog, List<Change> changes) throws SQLException {
+    if (isEmpty()) {
       return Map.of();
     }
     Map<Integer, List<Change>> groups = new HashMap<>();
     for (Change received : changes) {
       for (Change change = received; change != null; ) {
         int id = change.schemaVersionId();
-        Supplier<DiscardedColumns> discarded = discardedBySchemaVersionId.get(id);
-        if (discarded != null
-            && !change.isNeverEdited()
-            && !discarded.get().headVersionVector().contains(change.id())) {
+        SchemaVersionStep step = stepsBySchemaVersionId.get(id);
+        boolean discardsValues =
+            step == null ? removedSchemaVersionIds.contains(id) : !step.droppedColumns().isEmpty();
+        if (discardsValues && !change.isNeverEdited()) {
           groups.computeIfAbsent(id, unused -> new ArrayList<>()).add(change);
         }
-        SchemaVersionStep step = stepsBySchemaVersionId.get(id);
         change = step == null ? null : step.convertChange(change);
       }
     }
     Map<DiscardedColumns, List<Change>> changesByColumns = new HashMap<>();
-    groups.forEach(
-        (id, group) ->
-            changesByColumns.put(
-                Objects.requireNonNull(discardedBySchemaVersionId.get(id)).get(), group));
+    for (List<Change> group : groups.values()) {
+      DiscardedColumns discarded = findDiscardedColumns(connection, catalog, group);
+      group.removeIf(change -> discarded.headVersionVector().contains(change.id()));
+      if (!group.isEmpty()
+          && (discarded.droppedNames() == null || !discarded.valueColumns().isEmpty())) {
+        changesByColumns.put(discarded, group);
+      }
+    }
     return changesByColumns;
+  }
+
+  private DiscardedColumns findDiscardedColumns(
+      Supplier<Connection> connection, Catalog catalog, List<Change> group) throws SQLException {
+    int id = group.get(0).schemaVersionId();
+    Supplier<DiscardedColumns> recorded = discardedBySchemaVersionId.get(id);
+    if (recorded != null) {
+      return recorded.get();
+    }
+    UnrecordedColumns unrecorded = new UnrecordedColumns(connection.get());
+    SchemaVersionStep step = stepsBySchemaVersionId.get(id);
+    return step == null
+        ? unrecorded.describeRemoval(group)
+        : unrecorded.describeDrop(step, catalog.findTable(step.tableId()), group);
   }
 
   boolean isEmpty() {

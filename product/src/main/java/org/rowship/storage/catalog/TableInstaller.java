@@ -106,12 +106,17 @@ public final class TableInstaller {
       throws SQLException {
     String name = resolveName(connection, config.name());
     checkColumnNames(connection, name);
-    // A name can be reused after a table is removed or renamed.
+
     int tableId =
         name.equals("rowship.schema_version")
             ? Change.MIGRATION_TABLE_ID
-            : SchemaVersion.computeId(name + " " + migrationId);
+            : computeTableId(name, migrationId);
     return installTable(connection, new TableEntry(tableId, config, 0, "{}", false), seed);
+  }
+
+  /** A name can be reused after a table is removed or renamed. */
+  static int computeTableId(String name, int migrationId) {
+    return SchemaVersion.computeId(name + " " + migrationId);
   }
 
   /** Enables a table under given IDs. It has the stamp columns if another office's dump made it. */

@@ -70,13 +70,17 @@ public final class LogRepair {
       for (PostgresSegmentStore.StoredEntry entry : page) {
         position = entry.end().position();
         Segment segment = entry.segment();
+        boolean isDamaged = segment == null || damagedPositions.contains(position);
         // Later segments must not be applied first, but late edits and adopted rows are sent only
         // once.
         if (segment == null
-            || damagedPositions.contains(position)
+            || isDamaged
             || (followsGap
                 && !finalSourceIds.contains(entry.sourceId())
                 && !segment.isCoveredBy(applied))) {
+          if (!isDamaged) {
+            WithheldSegments.withholdEntry(connection, channel, position);
+          }
           LogRetention.clearEntry(connection, channel, position);
           clearedCount++;
           followsGap = position > appliedPosition;

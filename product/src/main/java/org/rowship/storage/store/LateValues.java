@@ -32,7 +32,7 @@ public final class LateValues {
   public LateValues(Supplier<Connection> connection, Catalog catalog, List<Change> changes)
       throws SQLException {
     this.connection = connection;
-    changesByColumns = catalog.groupByDiscardedColumns(changes);
+    changesByColumns = catalog.groupByDiscardedColumns(connection, changes);
     if (!changesByColumns.isEmpty()) {
       Set<Integer> officeIds =
           Set.copyOf(Sql.query(connection.get(), ORIGIN_OFFICE_IDS, row -> row.getInt(1)));

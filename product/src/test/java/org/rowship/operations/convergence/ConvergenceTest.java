@@ -76,7 +76,7 @@ class ConvergenceTest {
               Set::of,
               tasks);
       if (office.id() == 4) {
-        probes.registerEndpoint(admin);
+        probes.registerEndpoint(admin, Map::of);
         admin.register(StatusService.GET, status::getStatus);
       }
     }
