@@ -6,6 +6,10 @@ BEGIN
     MESSAGE = format('%s on the replicated table %s is refused: %s', TG_OP, TG_RELID::regclass, TG_ARGV[0]);
 END $$;
 
+CREATE OR REPLACE FUNCTION rowship.is_application_outside_head() RETURNS boolean LANGUAGE sql STABLE
+RETURN NOT EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0)
+  AND current_user <> (SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = 'rowship.local_state'::regclass);
+
 -- Returns whether the index is the invalid copy that REINDEX CONCURRENTLY creates, or leaves if it is cancelled.
 CREATE OR REPLACE FUNCTION rowship.is_reindex_copy(i pg_index) RETURNS boolean LANGUAGE sql STABLE
 RETURN NOT i.indisvalid AND (SELECT relname ~ '_cc(new|old)[0-9]*$' AND relkind = 'i' FROM pg_class WHERE oid = i.indexrelid);
@@ -88,7 +92,7 @@ $$;
 CREATE OR REPLACE FUNCTION rowship.refuse_ddl(cause text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE feature_not_supported USING MESSAGE = cause || '; change replicated tables with "rowship schema apply"',
-    HINT = 'Run "rowship schema apply FILE" or "rowship table remove TABLE" at the head office.';
+    HINT = 'Run "rowship schema apply FILE" or "rowship table remove TABLE" at the head office. Write an index there without CONCURRENTLY. A partition cannot be dropped or detached; DELETE its rows.';
 END $$;
 
 -- Refuses a new definition of a function on which a replicated table's generated columns, unique indexes or partition keys depend.

@@ -53,43 +53,47 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.is_row_source(relation pg_class, row_xmin xid, table_oids oid[]) RETURNS boolean LANGUAGE sql STABLE
 RETURN coalesce(pg_partition_root(relation.oid), relation.oid) = ANY (table_oids) OR relation.relkind = 'm' AND rowship.is_own_xmin(row_xmin);
 
--- Returns whether the relation is an application's table outside table_oids. An extension's own tables are its bookkeeping.
+-- Returns whether the relation is an application's table or sequence outside table_oids. An extension's own tables are its bookkeeping.
 CREATE OR REPLACE FUNCTION rowship.is_local_target(relation pg_class, table_oids oid[]) RETURNS boolean LANGUAGE sql STABLE
-RETURN relation.relkind IN ('r', 'p') AND coalesce(pg_partition_root(relation.oid), relation.oid) <> ALL (table_oids)
+RETURN relation.relkind IN ('r', 'p', 'S') AND coalesce(pg_partition_root(relation.oid), relation.oid) <> ALL (table_oids)
   AND (relation.relpersistence = 't' OR rowship.is_application_object('pg_class', relation.oid, relation.relnamespace));
 
--- Counts this transaction's accesses. scan_count has the scans of row sources and their indexes. write_count has the rows written
--- to local tables, and the tables' write locks, which a statement takes even if no row matches.
-CREATE OR REPLACE FUNCTION rowship.count_row_accesses(table_oids oid[], OUT scan_count numeric, OUT write_count numeric)
+-- Counts this transaction's accesses to each relation, also those that it has rolled back. write_count has the written rows, and the
+-- write locks, which a statement takes even if no row matches. The kind "local" includes the catalogs of roles and databases.
+-- The kind "source" omits a table whose scans can be the checks of its foreign key to a written local table.
+CREATE OR REPLACE FUNCTION rowship.list_row_accesses(table_oids oid[])
+RETURNS TABLE (relation_oid bigint, kind text, scan_count bigint, write_count bigint)
 LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-  SELECT sum(pg_stat_get_xact_numscans(relation)) FILTER (WHERE rowship.is_row_source(c, c.xmin, table_oids)),
-    sum(pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) + pg_stat_get_xact_tuples_deleted(relation)
-      + has_write_lock::int) FILTER (WHERE indrelid IS NULL AND rowship.is_local_target(c, table_oids))
-  FROM (SELECT relation, bool_or(mode = 'RowExclusiveLock') AS has_write_lock FROM pg_locks WHERE pid = pg_backend_pid() GROUP BY relation) l
-    LEFT JOIN pg_index ON indexrelid = relation JOIN pg_class c ON c.oid = coalesce(indrelid, relation);
+  WITH write_lock AS MATERIALIZED (
+    SELECT relation, count(*) AS lock_count FROM pg_locks
+    WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') GROUP BY relation
+  ), access AS MATERIALIZED (
+    SELECT * FROM (
+      SELECT oid, pg_stat_get_xact_numscans(oid), CASE WHEN relkind IN ('i', 'I') THEN 0 ELSE pg_stat_get_xact_tuples_inserted(oid)
+        + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) + coalesce(lock_count, 0) END
+      FROM pg_class LEFT JOIN write_lock ON relation = oid) a (oid, scans, writes)
+    WHERE scans + writes > 0)
+  SELECT a.oid::int8, CASE WHEN c.relisshared AND c.relname ~ '^pg_(auth|d)' OR rowship.is_local_target(c, table_oids) THEN 'local'
+      WHEN c.oid < 16384 OR c.relnamespace = 'rowship'::regnamespace THEN 'catalog'
+      WHEN rowship.is_row_source(c, c.xmin, table_oids) AND NOT EXISTS (
+        SELECT FROM pg_constraint JOIN write_lock ON relation = confrelid JOIN pg_class parent ON parent.oid = confrelid
+        WHERE conrelid = c.oid AND rowship.is_local_target(parent, table_oids)) THEN 'source' ELSE 'other' END,
+    CASE WHEN c.oid < 16384 THEN 0 ELSE scans END, writes
+  FROM access a LEFT JOIN pg_index ON indexrelid = a.oid JOIN pg_class c ON c.oid = coalesce(indrelid, a.oid);
 $$;
 
--- Returns the bodies of the application's functions that have one of function_names.
-CREATE OR REPLACE FUNCTION rowship.list_function_sources(function_names name[]) RETURNS TABLE (source text, is_sql boolean)
+-- Returns the commands that repeat the builds of the indexes and materialized views which this transaction has created, and which call a function
+-- that needs the session's search path and that the caller cannot alter.
+CREATE OR REPLACE FUNCTION rowship.list_foreign_function_builds() RETURNS TABLE (command text, function_name text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-  SELECT coalesce(pg_get_function_sqlbody(p.oid), prosrc), lanname IN ('sql', 'plpgsql') FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-  WHERE proname = ANY (function_names) AND rowship.is_application_object('pg_proc', p.oid, pronamespace);
-$$;
-
--- Describes the relations that a name in code can mean: the first in path_names, or else those of any schema, since a function can have
--- its own search path. event_mask has a write's bits of pg_trigger.tgtype. The foreign keys are those from and to table_oids.
-CREATE OR REPLACE FUNCTION rowship.resolve_relation(schema_name name, relation_name name, path_names name[], event_mask int, table_oids oid[])
-RETURNS TABLE (is_row_source boolean, is_local boolean, is_referenced boolean, is_referencing boolean, view_query text, trigger_functions text[])
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-  SELECT rowship.is_row_source(c, c.xmin, table_oids), relkind = 'v' OR rowship.is_local_target(c, table_oids),
-    EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid AND conrelid = ANY (table_oids)),
-    EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND confrelid = ANY (table_oids)),
-    CASE WHEN relkind = 'v' AND c.oid >= 16384 THEN pg_get_viewdef(c.oid) ELSE '' END,
-    ARRAY(SELECT proname::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-      WHERE tgrelid = c.oid AND tgtype & event_mask <> 0 AND tgenabled IN ('O', 'A'))
-  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE relname = relation_name AND nspname = coalesce(schema_name, nspname) AND NOT pg_is_other_temp_schema(n.oid)
-  ORDER BY array_position(path_names, nspname) FETCH FIRST ROW WITH TIES;
+  -- REINDEX would use the cached expressions, in which the function is already inlined.
+  SELECT DISTINCT CASE relkind WHEN 'i' THEN replace(pg_get_indexdef(c.oid), format('INDEX %I ON ', relname), 'INDEX ON ')
+    ELSE format('REFRESH MATERIALIZED VIEW %s', c.oid::regclass) END, p.oid::regprocedure::text
+  FROM pg_depend d JOIN pg_proc p ON p.oid = refobjid JOIN pg_language l ON l.oid = prolang
+    LEFT JOIN pg_rewrite r ON (r.tableoid, r.oid) = (classid, objid) JOIN pg_class c ON c.oid = coalesce(ev_class, objid)
+  WHERE refclassid = 'pg_proc'::regclass AND classid IN ('pg_class'::regclass, 'pg_rewrite'::regclass) AND rowship.is_own_xmin(d.xmin)
+    AND relkind IN ('i', 'm') AND relispopulated AND prosqlbody IS NULL AND lanname NOT IN ('c', 'internal') AND NOT pg_has_role(proowner, 'USAGE')
+    AND coalesce(proconfig::text, '') !~ 'search_path=' AND rowship.is_application_object('pg_proc', p.oid, pronamespace);
 $$;
 
 -- Plans statement with the caller's role and search path.
@@ -99,11 +103,11 @@ BEGIN
   EXECUTE pg_catalog.concat('EXPLAIN (VERBOSE, FORMAT JSON) ', statement) INTO plan;
 END $$;
 
--- Returns whether plan, the JSON of EXPLAIN VERBOSE, reads a row source and writes a local table.
-CREATE OR REPLACE FUNCTION rowship.derives_local_rows(plan jsonb, table_oids oid[]) RETURNS boolean
+-- Returns whether plan, the JSON of EXPLAIN VERBOSE, reads a row source and writes a local table or creates one.
+CREATE OR REPLACE FUNCTION rowship.plans_derived_rows(plan jsonb, table_oids oid[], creates_table boolean) RETURNS boolean
 LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   SELECT (bool_or(node ->> 'Node Type' <> 'ModifyTable' AND rowship.is_row_source(c, c.xmin, table_oids))
-    AND bool_or(node ->> 'Node Type' = 'ModifyTable' AND rowship.is_local_target(c, table_oids))) IS TRUE
+    AND bool_or(creates_table OR node ->> 'Node Type' = 'ModifyTable' AND rowship.is_local_target(c, table_oids))) IS TRUE
   FROM jsonb_path_query(plan, 'strict $.** ? (exists (@."Relation Name"))') node
     JOIN pg_class c ON relname = node ->> 'Relation Name' JOIN pg_namespace n ON n.oid = relnamespace
   WHERE nspname = node ->> 'Schema' OR n.oid = pg_my_temp_schema() AND node ->> 'Schema' = 'pg_temp';

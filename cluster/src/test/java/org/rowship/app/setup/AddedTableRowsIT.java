@@ -19,7 +19,7 @@ final class AddedTableRowsIT {
   private static final String SCHEMA =
       "CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE rate (id int PRIMARY KEY, name text);";
   private static final String MIGRATION =
-      "CREATE TABLE customer (id bigint PRIMARY KEY, name text);";
+      "CREATE TABLE \"customer\" (id bigint PRIMARY KEY, name text);";
 
   @RegisterExtension
   static final TestCluster cluster =

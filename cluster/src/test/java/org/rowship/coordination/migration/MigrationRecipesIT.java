@@ -1,6 +1,7 @@
 package org.rowship.coordination.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -94,12 +95,27 @@ final class MigrationRecipesIT {
       configureFlyway(office).baselineOnMigrate(true).baselineVersion("0").load().migrate();
     }
     replicateHistory("flyway_schema_history", "truck");
+    cluster.waitUntilConverged();
+    writeFile("V2__add_axles.sql", "CREATE TABLE trailer ()");
+    assertThatThrownBy(() -> configureFlyway("depot").load().migrate())
+        .hasStackTraceContaining("would mark a migration as done");
+    assertThat(cluster.queryString("depot", "SELECT to_regclass('trailer')")).isNull();
     Path schemaChange =
-        writeFile("V2__add_axles.sql", "ALTER TABLE truck ADD axles int NOT NULL DEFAULT 2;");
+        writeFile(
+            "V2__add_axles.sql",
+            "ALTER TABLE truck ADD axles int NOT NULL DEFAULT 2, ADD currency text DEFAULT '${currency}'; CREATE TABLE trailer ();");
     writeFile("V3__insert.sql", "INSERT INTO truck (id, axles) VALUES (1, 5);");
     Path repeatableChange = writeFile("R__surcharge.sql", function + 7);
 
-    cluster.runCommand("schema", "apply", schemaChange.toString()).assertSuccess();
+    cluster
+        .runCommand("schema", "apply", schemaChange.toString())
+        .assertFailure("--placeholder currency=VALUE");
+    assertThat(
+            cluster
+                .runCommand("schema", "apply", schemaChange.toString(), "--placeholder=currency=$")
+                .assertSuccess()
+                .stderr())
+        .contains("rowship table add public.trailer");
     cluster.runCommand("schema", "apply", repeatableChange.toString()).assertSuccess();
     configureFlyway("head").target("2").skipExecutingMigrations(true).load().migrate();
     configureFlyway("head").target("3").load().migrate();
@@ -110,7 +126,8 @@ final class MigrationRecipesIT {
       flyway.validate();
       assertThat(flyway.info().current().getVersion()).hasToString("3");
       assertThat(flyway.migrate().migrationsExecuted).isZero();
-      assertThat(cluster.queryLong(office, "SELECT axles FROM truck")).isEqualTo(5);
+      assertThat(cluster.queryString(office, "SELECT axles || currency FROM truck"))
+          .isEqualTo("5$");
       assertThat(cluster.queryLong(office, "SELECT get_surcharge()")).isEqualTo(7);
     }
   }
@@ -136,20 +153,29 @@ final class MigrationRecipesIT {
         "AlterModelOptions('Dock', {'ordering': ['id']}), AlterField('Dock', 'width', PositiveBigIntegerField(default=3, db_index=True))");
     writeDjangoMigration(
         5,
-        "RenameField('Dock', 'name', 'label'), AddField('Dock', 'next', ForeignKey('yard.Dock', CASCADE, null=True))");
+        "RenameField('Dock', 'name', 'label'), AddField('Dock', 'next', ForeignKey('yard.Dock', CASCADE, null=True)), AddField('Dock', 'zone', TextField(null=True))");
+    writeDjangoMigration(
+        6,
+        "AlterField('Dock', 'zone', TextField(default='${a} 5%')), AddField('Dock', 'neighbors', ManyToManyField('yard.Dock'))");
     assertThat(runDjango("depot", "migrate", "--check").exitCode()).isNotZero();
 
-    runDjango("head", "rowship_migrate").assertSuccess();
+    runDjango("head", "rowship_migrate").assertFailure("pass --allow-constraints");
+    runDjango("head", "rowship_migrate", "--allow-constraints").assertSuccess();
     // The state after an interruption between the schema change and its history row.
-    cluster.execute("head", "DELETE FROM django_migrations WHERE name = '0005'");
+    cluster.execute("head", "DELETE FROM django_migrations WHERE name = '0006'");
     runDjango("head", "rowship_migrate").assertSuccess();
 
     cluster.waitUntilConverged();
+    cluster.execute(
+        "depot",
+        "INSERT INTO yard_dock_neighbors (from_dock_id, to_dock_id) SELECT id, id FROM yard_dock");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM yard_dock_neighbors")).isOne();
     for (String office : cluster.getOfficeNames()) {
       runDjango(office, "migrate", "--check").assertSuccess();
-      assertThat(cluster.queryLong(office, "SELECT count(*) FROM django_migrations")).isEqualTo(5);
-      assertThat(cluster.queryString(office, "SELECT label || width FROM yard_dock"))
-          .isEqualTo("north dock3");
+      assertThat(cluster.queryLong(office, "SELECT count(*) FROM django_migrations")).isEqualTo(6);
+      assertThat(cluster.queryString(office, "SELECT label || width || zone FROM yard_dock"))
+          .isEqualTo("north dock3${a} 5%");
     }
   }
 
@@ -166,6 +192,7 @@ final class MigrationRecipesIT {
             "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath(),
             login.get(0),
             login.get(1))
+        .placeholders(Map.of("currency", "$"))
         .locations("filesystem:" + project);
   }
 

@@ -71,44 +71,53 @@ final class MigrationReplayIT {
           ALTER TABLE item ALTER weight TYPE bigint /* kilograms; now grams */ USING weight * 1000 | USING
           SELECT setval('item_seq', (SELECT max(id) FROM item)) | sets the sequence public.item_seq
           SELECT pg_catalog.setval('item_seq', (SELECT max(id) + 1000 FROM item)) | sets the sequence
-          SELECT repair_database() | sets the sequence
+          SELECT repair_database() | ran no DDL
           ALTER SEQUENCE item_seq RESTART | sets the sequence
           CREATE TABLE copy AS SELECT id, weight FROM item; ALTER TABLE item DROP weight | reads replicated rows
           DELETE FROM archive WHERE weight = 0 AND id NOT IN (SELECT id FROM item) | reads replicated rows
           UPDATE archive SET id = NULL WHERE weight = 0 AND id NOT IN (SELECT id FROM scan) | reads replicated rows
           CREATE TABLE scan_50 PARTITION OF scan FOR VALUES FROM (50) TO (60); DELETE FROM scan_note WHERE scan_id NOT IN (SELECT id FROM scan WHERE id = 50) | reads replicated rows
-          DO 'BEGIN INSERT INTO archive SELECT id FROM item WHERE weight < 0; END' | reads replicated rows
+          DO 'BEGIN INSERT INTO archive SELECT id FROM item WHERE weight < 0; END' | has a statement that changes rows
           CREATE MATERIALIZED VIEW ids AS SELECT id FROM item; DELETE FROM archive WHERE id NOT IN (TABLE ids) | reads replicated rows
-          DO 'BEGIN IF false THEN INSERT INTO archive SELECT id FROM public."item"; END IF; END' | reads replicated rows
-          DO 'BEGIN IF NOT EXISTS (TABLE item) THEN TRUNCATE archive; END IF; END' | reads replicated rows
-          CREATE VIEW ids AS SELECT id FROM item; CREATE PROCEDURE copy_ids() BEGIN ATOMIC INSERT INTO archive TABLE ids; END; DO 'BEGIN IF false THEN CALL copy_ids(); END IF; END' | reads replicated rows
-          CREATE FUNCTION copy_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO archive SELECT id FROM item; RETURN OLD; END'; CREATE TRIGGER copy AFTER DELETE ON scan_note FOR EACH ROW EXECUTE FUNCTION copy_item(); DELETE FROM scan_note | reads replicated rows
-          DO 'BEGIN CREATE INDEX ON item (weight); INSERT INTO archive SELECT id FROM item; END' | reads replicated rows
-          DO $$ BEGIN CREATE INDEX ON item (weight); EXECUTE format('INSERT INTO archive SELECT id FROM %I', 'item'); END $$ | reads replicated rows
-          DO 'BEGIN INSERT INTO archive SELECT id FROM item; ALTER TABLE item RENAME TO article; END' | reads replicated rows
-          DO 'BEGIN DELETE FROM reason WHERE code NOT IN (SELECT reason FROM claim); END' | reads replicated rows
-          DO 'BEGIN CREATE INDEX ON claim (total); WITH item AS (TABLE item) INSERT INTO archive SELECT id FROM item; END' | reads replicated rows
-          DO 'BEGIN CREATE INDEX ON claim (total); INSERT INTO archive SELECT id FROM unnest(ARRAY[1]) WITH ORDINALITY u, item; END' | reads replicated rows
+          DO 'BEGIN IF false THEN INSERT INTO archive SELECT id FROM public."item"; END IF; END' | has a statement that changes rows
+          DO 'BEGIN IF NOT EXISTS (TABLE item) THEN TRUNCATE archive; END IF; END' | has a statement that changes rows
+          CREATE VIEW ids AS SELECT id FROM item; CREATE PROCEDURE copy_ids() BEGIN ATOMIC INSERT INTO archive TABLE ids; END; CALL copy_ids() | ran no DDL
+          CREATE FUNCTION copy_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO archive SELECT id FROM item; RETURN OLD; END'; CREATE TRIGGER copy AFTER DELETE ON scan_note FOR EACH ROW EXECUTE FUNCTION copy_item(); INSERT INTO scan_note VALUES (1); DELETE FROM scan_note | reads replicated rows
+          DO 'BEGIN CREATE INDEX ON item (weight); INSERT INTO archive SELECT id FROM item; END' | has a statement that changes rows
+          DO $$ BEGIN CREATE INDEX ON item (weight); EXECUTE format('INSERT INTO archive SELECT id FROM %I', 'item'); END $$ | changes rows, a sequence or a role
+          DO 'BEGIN INSERT INTO archive SELECT id FROM item; ALTER TABLE item RENAME TO article; END' | has a statement that changes rows
+          DO 'BEGIN DELETE FROM reason WHERE code NOT IN (SELECT reason FROM claim); END' | has a statement that changes rows
+          DO 'BEGIN CREATE INDEX ON claim (total); WITH item AS (TABLE item) INSERT INTO archive SELECT id FROM item; END' | changes rows, a sequence or a role
+          DO 'BEGIN CREATE INDEX ON claim (total); INSERT INTO archive SELECT id FROM unnest(ARRAY[1]) WITH ORDINALITY u, item; END' | has a statement that changes rows
           DO $$ DECLARE q text := 'TABLE item'; BEGIN EXECUTE format('CREATE TABLE copy AS %s', q); CREATE INDEX ON claim (total); END $$ | reads replicated rows
-          DO $$ BEGIN CREATE TABLE copy (body xml); INSERT INTO copy SELECT table_to_xml('item', true, true, ''); END $$ | reads replicated rows
-          SELECT id INTO copy FROM claim; SELECT 1 | reads replicated rows
-          SELECT id INTO copy FROM archive; -- The end | not implemented
+          DO $$ BEGIN CREATE TABLE copy (body xml); INSERT INTO copy SELECT table_to_xml('item', true, true, ''); END $$ | has a statement that changes rows
+          SELECT id INTO copy FROM claim; SELECT 1 | is not accepted
+          SELECT id INTO copy FROM archive; -- The end | is not accepted
           CREATE TABLE copy AS TABLE claim | reads replicated rows
           INSERT INTO archive SELECT id, weight FROM item WHERE id = 1 | reads replicated rows
-          DO 'BEGIN INSERT INTO archive SELECT max(id) FROM item; END' | reads replicated rows
+          DO 'BEGIN INSERT INTO archive SELECT max(id) FROM item; END' | has a statement that changes rows
           CREATE MATERIALIZED VIEW keys AS SELECT id FROM item; CREATE UNIQUE INDEX ON keys (id); REFRESH MATERIALIZED VIEW CONCURRENTLY keys | CONCURRENTLY
-          CREATE MATERIALIZED VIEW keys AS SELECT 1 AS id; CREATE UNIQUE INDEX ON keys (id); CREATE PROCEDURE refresh_keys() LANGUAGE sql AS 'REFRESH MATERIALIZED VIEW CONCURRENTLY keys'; CALL refresh_keys() | CONCURRENTLY
+          CREATE MATERIALIZED VIEW keys AS SELECT 1 AS id; CREATE UNIQUE INDEX ON keys (id); CREATE PROCEDURE refresh_keys() LANGUAGE sql AS 'REFRESH MATERIALIZED VIEW CONCURRENTLY keys'; CALL refresh_keys() | not PL/pgSQL
           CREATE MATERIALIZED VIEW keys AS SELECT 1 AS id; CREATE UNIQUE INDEX ON keys (id); DO $$ BEGIN EXECUTE format('REFRESH MATERIALIZED VIEW %s keys', 'CONCURRENTLY'); END $$ | CONCURRENTLY
           ALTER TABLE item ADD days date[] DEFAULT '{today}'; ALTER TABLE archive ADD CHECK (id > 0) NOT VALID | must be a constant
+          ALTER TABLE claim RENAME TO "system_user" | keyword only from PostgreSQL 16
+          PREPARE probe AS SELECT 1 | is not accepted
+          DO 'BEGIN CREATE INDEX ON item (weight); PERFORM FROM archive; END' | It ran this DDL:
+          DO $$ DECLARE code text; BEGIN FOR code IN SELECT weight FROM archive WHERE id < 0 LOOP EXECUTE code; END LOOP; END $$ | reads a local table
+          DO $$ BEGIN EXECUTE 'DELETE FROM item WHERE false'; END $$ | changes rows, a sequence or a role
+          DO $$ BEGIN EXECUTE 'CREATE TABLE note (); TRUNCATE archive'; END $$ | changes rows, a sequence or a role
+          DO $$ BEGIN IF to_regclass('report') IS NOT NULL THEN REFRESH MATERIALIZED VIEW report; END IF; END $$ | refreshes a view
+          DO $$ DECLARE n int := 1; BEGIN CREATE TABLE copy AS SELECT n; END $$ | fails outside it
+          DO $$ BEGIN EXECUTE concat('ALTER TABLE item ALTER weight TYPE bigint US', 'ING weight * 2'); END $$ | USING
           ALTER FUNCTION is_contract RENAME TO is_contract_kind | token_condition
           ALTER TABLE pickup_0 ADD CHECK (id > 0) | --allow-constraints
           ALTER DOMAIN amount SET NOT NULL | --allow-constraints
           ALTER TABLE item ADD half int GENERATED ALWAYS AS (id % 2) STORED NOT NULL | --allow-constraints
           DROP FUNCTION get_contract_kind | token_condition
-          ALTER FUNCTION get_legacy_limit RENAME TO get_old_limit | still uses public.get_legacy_limit()
-          ALTER TABLE legacy_kind RENAME TO old_kind | still uses public.legacy_kind
+          ALTER FUNCTION get_legacy_limit RENAME TO get_old_limit | the function public.get_legacy_limit()
+          ALTER TABLE legacy_kind RENAME TO old_kind | the relation public.legacy_kind
           ALTER TABLE item ADD height int; /* Replaces legacy/*.sql */ CREATE INDEX ON item (height); | unterminated /* comment
-          `ALTER TABLE item ADD height int;\u3000` | syntax error
+          `ALTER TABLE item ADD height int;\u3000` | is not accepted
           """)
   void refusesScript(String script, String expectedError) throws Exception {
     // The second nextval moves item_seq past max(id), so that setval to max(id) changes it.
@@ -126,6 +135,7 @@ final class MigrationReplayIT {
     issueScript(
         """
         SELECT max(id) FROM item;
+        SELECT pg_catalog.set_config('search_path', 'public', false);
         ALTER TABLE item ADD remark text DEFAULT 'call today';
         ALTER TABLE item ADD tags text[] NOT NULL DEFAULT '{a,b}', ADD code varchar(3) DEFAULT 'a';
         ALTER TABLE item ALTER code TYPE text;
@@ -139,9 +149,9 @@ final class MigrationReplayIT {
         INSERT INTO archive VALUES (1, 1), (2, 2);
         UPDATE archive SET weight = 3 WHERE id NOT IN (SELECT scan_id FROM scan_note);
         WITH removed AS (DELETE FROM archive WHERE id = 2 RETURNING id) SELECT count(*) FROM removed;
-        DROP FUNCTION get_spot_kind, get_legacy_limit;
-        CREATE FUNCTION get_legacy_limit() RETURNS bigint RETURN 2;
-        /*/ A copy; of local rows */ SELECT * INTO archive_copy FROM archive;
+        DROP FUNCTION get_spot_kind;
+        CREATE OR REPLACE FUNCTION get_legacy_limit() RETURNS int RETURN 2;
+        /*/ A copy; of local rows */ CREATE TABLE archive_copy AS TABLE archive;
         CREATE SEQUENCE label_seq;
         SELECT setval('label_seq', 100);
         ALTER SEQUENCE item_seq CACHE 1;
@@ -159,15 +169,7 @@ final class MigrationReplayIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "PREPARE probe AS SELECT 1; DEALLOCATE ALL; INSERT INTO archive VALUES (77)",
-        "DO 'BEGIN CREATE INDEX ON item (weight); INSERT INTO archive VALUES (77); END'",
-        """
-        DO $$ BEGIN
-          IF NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = 'claim'::regclass AND conname = 'own') THEN
-            EXECUTE format('ALTER TABLE %I ADD CONSTRAINT own FOREIGN KEY (id) REFERENCES claim', 'claim');
-            INSERT INTO archive VALUES (77, length('SELECT * FROM item'));
-          END IF;
-        END $$""",
+        "DO 'BEGIN CREATE INDEX ON item (weight); END'; INSERT INTO archive VALUES (77)",
         "INSERT INTO reason VALUES ('a'); UPDATE reason SET code = 'b'; DELETE FROM reason; INSERT INTO archive VALUES (77)"
       })
   void runsALocalWriteAtEachOffice(String script) throws Exception {
@@ -186,12 +188,12 @@ final class MigrationReplayIT {
         SET standard_conforming_strings = off;
         CREATE TABLE pattern (source text);
         INSERT INTO pattern VALUES ('\\\\d');
-        DO $$ BEGIN INSERT INTO pattern VALUES ('\\\\w'); END $$; -- The end
+        DO $$ BEGIN PERFORM 1; END $$; INSERT INTO pattern VALUES ('\\\\w'); -- The end
         """);
     waitUntilEqual("item");
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryStrings(office, "TABLE pattern"))
-          .containsExactlyInAnyOrder("\\\\d", "\\w");
+          .containsExactlyInAnyOrder("\\\\d", "\\\\w");
     }
   }
 
@@ -266,29 +268,69 @@ final class MigrationReplayIT {
     }
   }
 
-  /** The head office does not reach the branch, whose text does not name the table. */
-  @ParameterizedTest
-  @CsvSource({
-    "35, DELETE FROM scan_note WHERE scan_id NOT IN (SELECT id FROM %I)",
-    "36, INSERT INTO scan_note SELECT id FROM %I"
-  })
-  void failsALocalWriteThatReadsRowsWhichAreBeingMoved(int id, String write) throws Exception {
+  /** Only the depot has the trigger. */
+  @Test
+  void givesALocalWriteTheRowsThatAreBeingMoved() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);
     cluster.execute(
         "depot-1",
-        "INSERT INTO scan VALUES (%1$s, 1); INSERT INTO scan_note VALUES (%1$s)".formatted(id));
-    issueScript(
         """
-        CREATE TABLE scan_%1$s PARTITION OF scan FOR VALUES FROM (%1$s) TO (%1$s + 1);
-        DO $$ BEGIN IF EXISTS (TABLE scan_note) THEN EXECUTE format('%2$s', 'scan'); END IF; END $$"""
-            .formatted(id, write));
+        INSERT INTO scan VALUES (35, 1);
+        CREATE FUNCTION copy_scan() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.scan_id := (SELECT id FROM scan WHERE id = 35); RETURN NEW; END';
+        CREATE TRIGGER copy_scan BEFORE INSERT ON scan_note FOR EACH ROW EXECUTE FUNCTION copy_scan()""");
+    issueScript(
+        "CREATE TABLE scan_35 PARTITION OF scan FOR VALUES FROM (35) TO (36); INSERT INTO scan_note VALUES (0); DELETE FROM scan_note WHERE scan_id = 0");
     cluster.start("depot-1", ProcessKind.AGENT);
-    waitUntilFailure("depot-1", "move those local rows");
+    waitUntilEqual("scan");
     assertThat(cluster.queryStrings("depot-1", "DELETE FROM scan_note RETURNING scan_id"))
-        .containsExactly(String.valueOf(id));
+        .containsExactly("35");
+    cluster.execute("depot-1", "DROP FUNCTION copy_scan CASCADE; DELETE FROM scan WHERE id = 35");
     waitUntilEqual("scan");
-    cluster.execute("depot-1", "DELETE FROM scan WHERE id = " + id);
-    waitUntilEqual("scan");
+  }
+
+  @Test
+  void replacesABlockByTheDdlThatItRan() throws Exception {
+    cluster.execute("head", "CREATE TABLE head_only ()");
+    String output =
+        cluster
+            .applyMigration(
+                """
+                DO $$ BEGIN
+                  CREATE SCHEMA billing;
+                  BEGIN CREATE TABLE abandoned (); CREATE DOMAIN amount AS text; EXCEPTION WHEN duplicate_object THEN NULL; END;
+                  SET LOCAL search_path = billing;
+                  IF to_regclass('public.head_only') IS NOT NULL THEN
+                    EXECUTE E'CREATE TABLE bill ("a;" int); COMMENT ON TABLE bill IS ''"x"\\n''';
+                  END IF;
+                  FOR number IN 1..2 LOOP CREATE INDEX ON bill ("a;"); END LOOP;
+                  SET LOCAL search_path = public;
+                END $$;
+                DO 'BEGIN IF false THEN DROP TABLE archive; END IF; END';
+                CREATE TABLE bill ()""")
+            .assertSuccess()
+            .stderr();
+    assertThat(output).contains("\nCREATE TABLE bill (\"a;\" int);\n", "ran no DDL");
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(
+              cluster.queryStrings(
+                  office,
+                  "SELECT concat(oid::regclass, obj_description(oid)) FROM pg_class WHERE relname ~ '^(bill|abandoned)'"))
+          .containsExactlyInAnyOrder(
+              "bill", "billing.bill\"x\"\n", "billing.\"bill_a;_idx\"", "billing.\"bill_a;_idx1\"");
+    }
+  }
+
+  @Test
+  void refusesAnIndexThatNeedsTheSearchPathInAnotherRolesFunction() throws Exception {
+    cluster.executeAsAdmin(
+        "head",
+        """
+        CREATE FUNCTION public.halve(bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 2';
+        CREATE FUNCTION public.quarter(bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT halve(halve($1))'""");
+    assertThatThrownBy(() -> issueScript("CREATE INDEX ON archive (quarter(id))"))
+        .hasMessageContaining("ALTER FUNCTION public.quarter(bigint) SET search_path");
+    cluster.applyMigration("CREATE INDEX ON archive (halve(id))", "--dry-run").assertSuccess();
   }
 
   /** A cursor keeps the MVCC snapshot of its statement. */
@@ -374,9 +416,11 @@ final class MigrationReplayIT {
         INSERT INTO unchecked_note VALUES (150), (151)""");
     issueScript(
         """
-        CREATE TABLE scan_150 PARTITION OF scan FOR VALUES FROM (150) TO (160);
-        ALTER TABLE scan ADD lane text DEFAULT 'east';
-        ALTER TABLE retyped_note ALTER scan_id TYPE bigint;
+        DO $$ BEGIN
+          CREATE TABLE scan_150 PARTITION OF scan FOR VALUES FROM (150) TO (160);
+          ALTER TABLE scan ADD lane text DEFAULT 'east';
+          ALTER TABLE retyped_note ALTER scan_id TYPE bigint;
+        END $$;
         SET search_path = pg_catalog;
         ALTER TABLE public.unchecked_note ADD FOREIGN KEY (scan_id) REFERENCES public.scan;
         SET search_path = public;
@@ -424,8 +468,7 @@ final class MigrationReplayIT {
   void buildsAnIndexAndAViewWhoseFunctionsHaveUnqualifiedNames() throws Exception {
     issueScript(
         """
-        PREPARE add_weight AS INSERT INTO archive VALUES (9, $1);
-        EXECUTE add_weight(9);
+        INSERT INTO archive VALUES (9, 9);
         CREATE FUNCTION get_factor() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1000';
         CREATE FUNCTION to_grams(bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT $1 * get_factor()';
         CREATE INDEX ON item (to_grams(weight));
@@ -452,10 +495,10 @@ final class MigrationReplayIT {
   }
 
   @Test
-  void correctsObjectsThatABlockCreates() throws Exception {
+  void correctsObjectsThatAFunctionCreates() throws Exception {
     issueScript(
         """
-        DO $$ DECLARE attname text; BEGIN
+        CREATE FUNCTION create_objects() RETURNS void LANGUAGE plpgsql AS $$ DECLARE attname text; BEGIN
           CREATE FUNCTION get_ratio() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2';
           CREATE FUNCTION to_pounds(bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT $1 * get_ratio()';
           IF true THEN CREATE INDEX item_pounds ON item (to_pounds(weight)); END IF;
@@ -464,7 +507,8 @@ final class MigrationReplayIT {
             EXECUTE format('CREATE TABLE %I (LIKE scan INCLUDING ALL)', attname);
             EXECUTE format('ALTER TABLE scan ATTACH PARTITION %I FOR VALUES FROM (%s) TO (%s)', attname, bound, bound + 10);
           END LOOP;
-        END $$""");
+        END $$;
+        SELECT create_objects()""");
     cluster.waitUntilValue("hub-1", "SELECT to_regclass('public.item_pounds') IS NOT NULL", "t");
     assertThat(
             cluster.queryLong(
@@ -509,7 +553,8 @@ final class MigrationReplayIT {
     issueScript(
         """
         CREATE TABLE setting (value int);
-        CREATE MATERIALIZED VIEW "Setting list" AS TABLE setting WITH NO DATA;
+        CREATE MATERIALIZED VIEW setting_source AS SELECT 2 AS value WITH NO DATA;
+        CREATE MATERIALIZED VIEW "Setting list" AS TABLE setting INTERSECT TABLE setting_source WITH NO DATA;
         CREATE MATERIALIZED VIEW unrelated AS TABLE setting WITH NO DATA;
         CREATE UNIQUE INDEX ON "Setting list" (value);
         CREATE UNIQUE INDEX ON unrelated (value);
@@ -615,6 +660,12 @@ final class MigrationReplayIT {
     waitUntilFailure("depot-1", "generation expressions of public.pallet and the partition bounds");
     cluster.execute("depot-1", script.formatted(10));
     waitUntilEqual("pallet");
+  }
+
+  @Test
+  void refusesToAddATableThatPostgresVersionsNameDifferently() throws Exception {
+    cluster.execute("head", "CREATE TABLE \"json_value\" (id int PRIMARY KEY)");
+    cluster.runCommand("table", "add", "json_value").assertFailure("has the name json_value");
   }
 
   @Test

@@ -20,6 +20,7 @@ final class TokenConditionIT {
           """
           CREATE TABLE rate (id int PRIMARY KEY, kind text);
           CREATE TABLE contract (name text, term int, zone int, price int, rank int, unused int);
+          CREATE TABLE tariff ();
           CREATE TABLE "Old Kind" (code text);
           CREATE SEQUENCE audit_number OWNED BY "Old Kind".code;
           CREATE FUNCTION get_limit(text) RETURNS int RETURN 1;
@@ -43,6 +44,8 @@ final class TokenConditionIT {
               END LOOP;
             WHEN 'e' THEN
               PERFORM FROM "Old Kind";
+            WHEN 'tariffs' THEN
+              EXECUTE 'TABLE ' || rtrim(kind, 's');
             ELSE
             END CASE;
             RETURN false;
@@ -54,14 +57,16 @@ final class TokenConditionIT {
       delimiter = '|',
       textBlock =
           """
-          ALTER TABLE contract RENAME name TO title | name
-          ALTER TABLE contract DROP term | has no field "term"
-          ALTER TABLE contract DROP zone | column "zone" does not exist
-          ALTER TABLE contract DROP price | column "price" does not exist
-          ALTER TABLE contract DROP rank | column "rank" does not exist
-          ALTER TABLE contract ADD kind text | is ambiguous
-          ALTER TABLE "Old Kind" RENAME TO old_kind | relation "Old Kind" does not exist
-          DROP FUNCTION get_limit; CREATE FUNCTION get_limit(date) RETURNS int RETURN 1 | get_limit(text) does not exist
+          ALTER TABLE contract RENAME name TO title | the column public.contract.name
+          ALTER TABLE contract DROP term | the column public.contract.term
+          ALTER TABLE contract DROP zone | the column public.contract.zone
+          ALTER TABLE contract DROP price | the column public.contract.price
+          ALTER TABLE contract DROP rank | the column public.contract.rank
+          ALTER TABLE contract ADD kind text | the column public.contract.kind
+          ALTER TABLE "Old Kind" RENAME TO old_kind | the relation public."Old Kind"
+          DROP FUNCTION get_limit; CREATE FUNCTION get_limit(date) RETURNS int RETURN 1 | the function public.get_limit(text)
+          ALTER TABLE tariff RENAME TO old_tariff | the relation public.tariff
+          CREATE OR REPLACE FUNCTION get_rank(name text) RETURNS int LANGUAGE sql AS 'SELECT absent FROM contract' | the function public.get_rank(text)
           """)
   void refusesScript(String script, String expectedError) {
     assertThatThrownBy(() -> tryScript(script))
@@ -71,8 +76,8 @@ final class TokenConditionIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE contract DROP unused, ALTER price TYPE bigint",
-        "DROP FUNCTION get_limit; CREATE FUNCTION get_limit(text, int = 0) RETURNS int RETURN 1",
+        "ALTER TABLE contract ADD remark text; CREATE TABLE other (kind text)",
+        "CREATE OR REPLACE FUNCTION get_limit(text) RETURNS int RETURN 2",
         "DROP TABLE contract; CREATE OR REPLACE FUNCTION is_contended(kind text) RETURNS boolean RETURN true"
       })
   void acceptsScriptWithoutRunningABranch(String script) throws Exception {

@@ -8,8 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.migration.Placeholders;
 import org.rowship.coordination.migration.SchemaChange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,11 +43,28 @@ final class SchemaApplyCommand implements Callable<Integer> {
           "Accepts CHECK and NOT NULL on existing columns. A violating row that an office has already saved delays its changes by about a minute, and becomes a conflict.")
   private boolean allowsConstraints;
 
+  @Option(
+      names = "--placeholder",
+      paramLabel = "NAME=VALUE",
+      description = "Replaces a Flyway placeholder in the file. Repeat it for each placeholder.")
+  private Map<String, String> placeholderValues = new HashMap<>();
+
+  @Option(
+      names = "--keep-placeholders",
+      description = "Treats text that has the form of a Flyway placeholder as ordinary text.")
+  private boolean keepsPlaceholders;
+
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
+    if (keepsPlaceholders && !placeholderValues.isEmpty()) {
+      throw new IllegalArgumentException("pass either --placeholder or --keep-placeholders");
+    }
+    String script =
+        keepsPlaceholders
+            ? readScript()
+            : Placeholders.replacePlaceholders(readScript(), placeholderValues);
     return migration.issueMigration(
-        SchemaChange.ofScript(String.valueOf(file.getFileName()), readScript(), role),
-        allowsConstraints);
+        SchemaChange.ofScript(String.valueOf(file.getFileName()), script, role), allowsConstraints);
   }
 
   private String readScript() throws IOException {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.postgresql.core.Parser;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlTokens;
 
 /**
  * Edits the text of a dump by its tokens, so that literals, comments, function bodies and the names
@@ -184,7 +185,7 @@ public final class DumpScript {
     List<List<Token>> statements = new ArrayList<>();
     List<Token> tokens = new ArrayList<>();
     for (int offset = 0; offset < characters.length; ) {
-      int endOffset = Math.min(findLastIndex(script, characters, offset) + 1, characters.length);
+      int endOffset = Math.min(findLastIndex(characters, offset) + 1, characters.length);
       String text = script.substring(offset, endOffset);
       if (characters[offset] > ' ' && !text.startsWith("--") && !text.startsWith("/*")) {
         tokens.add(new Token(offset, text));
@@ -199,19 +200,10 @@ public final class DumpScript {
   }
 
   /** Returns the index of the last character of the token at {@code offset}. */
-  private static int findLastIndex(String script, char[] characters, int offset) {
+  private static int findLastIndex(char[] characters, int offset) {
     int index = offset;
     switch (characters[offset]) {
-      case '\'' -> index = Parser.parseSingleQuotes(characters, offset, true);
-      case '$' -> index = Parser.parseDollarQuotes(characters, offset);
-      case '-' -> index = Parser.parseLineComment(characters, offset);
-      case '/' -> index = Parser.parseBlockComment(characters, offset);
-      case '"' -> {
-        index = Parser.parseDoubleQuotes(characters, offset);
-        while (script.startsWith("\"", index + 1)) {
-          index = Parser.parseDoubleQuotes(characters, index + 1);
-        }
-      }
+      case '\'', '"', '$', '-', '/' -> index = SqlTokens.findTokenEnd(characters, offset);
       case '\\' -> {
         while (index + 1 < characters.length && characters[index + 1] != '\n') {
           index++;

@@ -12,6 +12,7 @@ import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.database.SqlTokens;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.Table;
@@ -27,7 +28,6 @@ final class AddedColumns {
       Pattern.compile("(?i)\\bDEFAULT\\b[^;,']*'(now|today|tomorrow|yesterday)'");
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b");
-  private static final Pattern DEFAULT_KEYWORD = Pattern.compile("(?i)\\bDEFAULT\\b");
 
   /** Separates the elements of an array, a range or a composite value. */
   private static final Pattern ELEMENT_DELIMITER = Pattern.compile("[\\[\\]{}(),\"\\\\]");
@@ -146,14 +146,13 @@ final class AddedColumns {
   private static boolean hasRelativeLiteral(Connection connection, String script)
       throws SQLException {
     List<String> elements =
-        new ScriptText(script)
-            .getStatements().stream()
-                .map(statement -> new ScriptText(removeChecks(statement.text())))
-                .filter(statement -> statement.containsCode(DEFAULT_KEYWORD))
-                .flatMap(statement -> statement.listLiterals().stream())
-                .flatMap(ELEMENT_DELIMITER::splitAsStream)
-                .filter(RELATIVE_TIME.asPredicate())
-                .toList();
+        SqlTokens.splitScript(script).stream()
+            .map(statement -> new SqlTokens(removeChecks(statement)))
+            .filter(statement -> statement.listValues().contains("default"))
+            .flatMap(statement -> statement.listLiterals().stream())
+            .flatMap(ELEMENT_DELIMITER::splitAsStream)
+            .filter(RELATIVE_TIME.asPredicate())
+            .toList();
     for (String element : elements) {
       if (isTimestamp(connection, element)) {
         return true;

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.database.SqlTokens;
 
 /**
  * From version 17, a partition shares its parent's identity, so {@code ATTACH PARTITION} refuses a

@@ -6,8 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlTokens;
 
-/** Inserts corrections into a {@code DO} block, for objects that the block itself creates. */
+/**
+ * Inserts corrections into a {@code DO} block, for objects that the block itself creates. A block
+ * runs at the head office, and at each office if a release before 0.4.0 has issued it.
+ */
 final class BlockCorrections {
   /** Ends the retries of a block that generates other names in each attempt. */
   private static final int MAX_CORRECTION_COUNT = 200;

@@ -14,17 +14,23 @@ import org.rowship.platform.database.SqlStates;
 final class MaterializedViews {
   private static final String FEATURE_NOT_SUPPORTED = "0A000";
 
-  /** The depth orders a view after those that it reads. */
-  private static final String FILLED_VIEWS =
+  /**
+   * Has each view that {@code %s} selects, and the relations that it reads. The depth orders a view
+   * after those that it reads.
+   */
+  private static final String SOURCES =
       """
       WITH RECURSIVE source (view_oid, oid, depth) AS (
-        SELECT c.oid, c.oid, 0 FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
-        WHERE l.pid = pg_backend_pid() AND l.mode IN ('ExclusiveLock', 'AccessExclusiveLock') AND relkind = 'm' AND relispopulated
+        SELECT c.oid, c.oid, 0 FROM pg_class c WHERE relkind = 'm' AND %s
         UNION
         SELECT view_oid, refobjid, depth + 1 FROM source s JOIN pg_rewrite r ON ev_class = s.oid AND ev_type = '1'
           JOIN pg_depend ON classid = r.tableoid AND objid = r.oid AND refclassid = 'pg_class'::regclass AND refobjid <> s.oid)
-      SELECT view_oid::regclass::text FROM source GROUP BY view_oid ORDER BY max(depth)
       """;
+
+  private static final String FILLED_VIEWS =
+      SOURCES.formatted(
+              "relispopulated AND c.oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('ExclusiveLock', 'AccessExclusiveLock'))")
+          + "SELECT view_oid::regclass::text FROM source GROUP BY view_oid ORDER BY max(depth)";
 
   /** Only a concurrent refresh writes a materialized view by DML, which takes this lock. */
   private static final String HAS_REFRESHED_CONCURRENTLY =
@@ -35,11 +41,9 @@ final class MaterializedViews {
 
   /** The parameter is code that has the view's name. A concurrent refresh needs a unique index. */
   private static final String UNPOPULATED_VIEWS =
-      """
-      SELECT oid::regclass::text FROM pg_class
-      WHERE relkind = 'm' AND NOT relispopulated AND strpos(lower(?), lower(relname)) > 0 AND pg_has_role(relowner, 'USAGE')
-        AND EXISTS (SELECT FROM pg_index WHERE indrelid = oid AND indisunique) ORDER BY oid
-      """;
+      SOURCES.formatted(
+              "NOT relispopulated AND strpos(lower(?), lower(relname)) > 0 AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique)")
+          + "SELECT oid::regclass::text FROM source JOIN pg_class USING (oid) WHERE relkind = 'm' AND NOT relispopulated AND pg_has_role(relowner, 'USAGE') GROUP BY oid ORDER BY max(depth) DESC";
 
   private MaterializedViews() {}
 

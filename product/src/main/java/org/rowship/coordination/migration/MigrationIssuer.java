@@ -36,6 +36,15 @@ public final class MigrationIssuer {
         SELECT FROM rowship.migration_sync s WHERE s.neighbor_id = o.id AND s.origin = rowship.get_origin())
       """;
 
+  /** A table's row type is written when the table is created or renamed. */
+  private static final String NEW_LOCAL_TABLES =
+      """
+      SELECT format('the new table %1$s is local, so each office has its own rows; to replicate it, run: rowship table add %1$s', c.oid::regclass)
+      FROM pg_class c JOIN pg_type t ON t.oid = reltype
+      WHERE rowship.is_own_xmin(t.xmin) AND relkind IN ('r', 'p') AND NOT relispartition AND rowship.is_application_object('pg_class', c.oid, relnamespace)
+        AND c.oid NOT IN (SELECT relation FROM rowship.replicated_table) ORDER BY 1
+      """;
+
   private final OfficeDirectory office;
   private final Options options;
   private final Precondition precondition;
@@ -130,7 +139,7 @@ public final class MigrationIssuer {
             id,
             MigrationStore.readId(connection, version - 1),
             Instant.now(),
-            change,
+            effect.change(),
             effect.steps(),
             effect.seen(),
             options.allowsConstraints() || !change.removedTables().isEmpty(),
@@ -145,7 +154,11 @@ public final class MigrationIssuer {
     MigrationStore.markApplied(connection, version);
     MigrationRecovery.publishCopy(connection, version);
 
-    List<String> warnings = DdlGuard.findLocalCascades(connection);
+    List<String> warnings = new ArrayList<>(effect.notices());
+    if (!change.script().isEmpty()) {
+      warnings.addAll(Sql.queryStrings(connection, NEW_LOCAL_TABLES));
+    }
+    warnings.addAll(DdlGuard.findLocalCascades(connection));
     if (!options.isDryRun()) {
       connection.commit();
     }

@@ -1,5 +1,7 @@
 package org.rowship.coordination.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.rowship.coordination.adoption.DroppedValues;
@@ -53,8 +56,15 @@ final class MigrationTransaction {
   private final Map<Integer, ConstraintNames.Effect> constraintEffects = new TreeMap<>();
   private final List<Table> addedTables = new ArrayList<>();
 
-  /** {@code seen} has the changes that the head office had applied or saved before the change. */
+  /**
+   * The result of a change at the head office.
+   *
+   * @param change has the script that the other offices run
+   * @param seen the changes that the head office had applied or saved before it
+   */
   record Effect(
+      SchemaChange change,
+      List<String> notices,
       List<SchemaVersionStep> steps,
       VersionVector seen,
       Map<Integer, ConstraintNames.Effect> constraintEffects) {}
@@ -134,11 +144,15 @@ final class MigrationTransaction {
    * Makes {@code change} at the head office. Only here is a script refused for its text, because no
    * other office could remove that cause.
    */
-  Effect issueChange(SchemaChange change, int version, int migrationId, boolean allowsConstraints)
+  Effect issueChange(SchemaChange request, int version, int migrationId, boolean allowsConstraints)
       throws SQLException {
     TokenConditions conditions = new TokenConditions(connection);
+    AtomicReference<ScriptChecks.Result> result =
+        new AtomicReference<>(new ScriptChecks.Result("", List.of()));
     List<TableDefinition> definitions =
-        runScript(change, () -> ScriptRunner.runCheckedScript(connection, change));
+        runScript(request, () -> result.set(ScriptRunner.runCheckedScript(connection, request)));
+    ScriptChecks.Result accepted = requireNonNull(result.get());
+    SchemaChange change = request.withScript(accepted.script());
     if (!change.script().isEmpty()) {
       conditions.checkConditions(connection);
     }
@@ -154,7 +168,7 @@ final class MigrationTransaction {
     for (Table table : addedTables) {
       TableInstaller.publishRows(connection, table.schemaVersion());
     }
-    return new Effect(steps, seen, constraintEffects);
+    return new Effect(change, accepted.notices(), steps, seen, constraintEffects);
   }
 
   private void reproduceChange(Migration migration, List<TableCopy> copies) throws SQLException {

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.database.SqlTokens;
 
 /**
  * Runs a script that an older PostgreSQL may have accepted. From version 17, an index or a
@@ -21,7 +22,36 @@ final class RestrictedSearchPath {
   private static final String PATH_FIXES =
       "SELECT rowship.list_search_path_fixes(%s::pg_catalog.text, pg_catalog.current_setting('search_path'))";
 
+  private static final String FOREIGN_FUNCTIONS =
+      "SELECT * FROM rowship.list_foreign_function_builds()";
+
   private RestrictedSearchPath() {}
+
+  /**
+   * Repeats the builds of this transaction that call another role's function, under the search path
+   * of version 17. The script's role could not correct that function at another office.
+   */
+  static void checkForeignFunctions(Connection connection) throws SQLException {
+    for (List<String> build :
+        Sql.query(
+            connection, FOREIGN_FUNCTIONS, row -> List.of(row.getString(1), row.getString(2)))) {
+      Savepoint start = connection.setSavepoint();
+      try {
+        ScriptRunner.executeSql(
+            connection, "SET LOCAL search_path = pg_catalog, pg_temp;" + build.get(0));
+      } catch (SQLException e) {
+        if (!SqlStates.hasState(e, ScriptRunner.UNDEFINED_NAME)) {
+          throw e;
+        }
+        throw new IllegalArgumentException(
+            "from PostgreSQL 17, %s fails: %s; first run this as the function's owner at each office: ALTER FUNCTION %s SET search_path = public, pg_temp"
+                .formatted(build.get(0), e.getMessage(), build.get(1)),
+            e);
+      }
+      connection.rollback(start);
+      connection.releaseSavepoint(start);
+    }
+  }
 
   static void runScript(Connection connection, String script) throws SQLException {
     if (!isRestricted(connection)) {
@@ -38,8 +68,8 @@ final class RestrictedSearchPath {
       connection.rollback(start);
       ScriptRunner.deallocateStatements(connection);
       // An earlier statement may create the function.
-      for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
-        runStatement(connection, ScriptRunner.toInnerStatement(statement.text()));
+      for (String statement : SqlTokens.splitScript(script)) {
+        runStatement(connection, ScriptRunner.toInnerStatement(statement));
       }
     }
     connection.releaseSavepoint(start);

@@ -90,6 +90,10 @@ public record SchemaChange(
       return this;
     }
     String prefix = "SET LOCAL " + name + " = " + Sql.quoteLiteral(value) + ";\n";
-    return new SchemaChange(description, prefix + script, role, addedTables, removedTables, drain);
+    return withScript(prefix + script);
+  }
+
+  SchemaChange withScript(String newScript) {
+    return new SchemaChange(description, newScript, role, addedTables, removedTables, drain);
   }
 }

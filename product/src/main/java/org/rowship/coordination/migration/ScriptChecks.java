@@ -1,131 +1,122 @@
 package org.rowship.coordination.migration;
 
+import com.google.common.base.Ascii;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlTokens;
 
-/** Runs a script, and refuses statements that act differently at an office that lacks rows. */
+/** Runs a script at the head office, and refuses what another office could not repeat. */
 final class ScriptChecks {
-  private static final Pattern CREATE_TABLE_AS =
-      Pattern.compile(
-          "(?is)CREATE(\\s+\\w+){0,2}\\s+TABLE\\b.*\\bAS[\\s(]+(SELECT|WITH|TABLE)\\b.*");
-  private static final Pattern WITH_NO_DATA =
-      Pattern.compile("(?is)CREATE\\b.*\\bWITH\\s+NO\\s+DATA");
-  private static final Pattern SELECT_INTO = Pattern.compile("(?is)SELECT\\b.*\\bINTO\\b.*");
-
-  /** Other statements scan a replicated table only to index or validate it, or to fill a view. */
-  private static final Pattern QUERY =
-      Pattern.compile("(?is)[\\s(]*(SELECT|WITH|INSERT|UPDATE|DELETE|MERGE|DO|CALL|EXECUTE)\\b.*");
-
-  private static final Pattern ROW_WRITE =
-      Pattern.compile("(?is)\\s*(WITH|INSERT|UPDATE|DELETE|MERGE)\\b.*");
+  private static final int MAX_QUOTED_LENGTH = 100;
 
   private final Connection connection;
 
   /** The replicated tables, as an SQL array. */
   private final String tableOids;
 
-  private record AccessCounts(long scanCount, long writeCount) {}
+  private final StringBuilder acceptedScript = new StringBuilder();
+  private final List<String> notices = new ArrayList<>();
 
-  /** {@code derivesLocalRows} also covers the branches that did not run. */
-  private record Execution(boolean hasScanned, boolean derivesLocalRows) {}
+  /** {@code script} is what the other offices run. {@code notices} say how it differs. */
+  record Result(String script, List<String> notices) {}
 
   ScriptChecks(Connection connection) throws SQLException {
     this.connection = connection;
-    tableOids =
-        Sql.queryString(
-            connection,
-            "SELECT ARRAY(SELECT relation::oid FROM rowship.replicated_table WHERE definition IS NOT NULL)::text");
+    tableOids = RowAccesses.readTableOids(connection);
   }
 
+  /** Needs the script's role and settings. */
   void runStatements(String script) throws SQLException {
-    List<ScriptText.Statement> statements = new ScriptText(script).getStatements();
-    for (int index = 0; index < statements.size(); index++) {
-      ScriptText.Statement statement = statements.get(index);
-      boolean isInnerSelectInto =
-          SELECT_INTO.matcher(statement.code()).matches()
-              && statements.stream().skip(index + 1L).anyMatch(later -> !later.code().isEmpty());
-      String sql =
-          isInnerSelectInto ? ScriptRunner.toInnerStatement(statement.text()) : statement.text();
-      boolean derivesLocalRows = derivesLocalRows(statement);
-      if (runStatement(statement, sql, false).derivesLocalRows() || derivesLocalRows) {
-        throw new IllegalArgumentException(
-            "a statement reads replicated rows and writes a local table, but an office can run a migration while it lacks those rows; run it as ordinary SQL where the table is needed: "
-                + statement.code().replaceAll("\\s+", " "));
+    for (String statement : SqlTokens.splitScript(script)) {
+      SqlTokens tokens = new SqlTokens(statement);
+      if (StatementKind.of(tokens) == StatementKind.CODE || isFunctionCall(tokens)) {
+        List<String> statements =
+            new BlockFlattener(connection, tableOids, statement).flattenBlock(this::runStatement);
+        String replacement = "\n" + String.join("\n", statements);
+        acceptedScript.append(replacement);
+        notices.add(
+            abbreviateStatement(tokens)
+                + (statements.isEmpty()
+                    ? " ran no DDL at the head office, so the other offices skip it"
+                    : " ran only at the head office; the other offices run its DDL:"
+                        + replacement));
+      } else {
+        runStatement(statement);
+        acceptedScript.append(statement);
       }
+    }
+    if (acceptedScript.toString().getBytes(StandardCharsets.UTF_8).length
+            > SchemaChange.MAX_SCRIPT_BYTES
+        && !notices.isEmpty()) {
+      throw new IllegalArgumentException(
+          "with the DDL that its blocks ran, the migration exceeds %d KiB; split it"
+              .formatted(SchemaChange.MAX_SCRIPT_BYTES >> 10));
     }
     if (MaterializedViews.hasRefreshedConcurrently(connection)) {
       throw new IllegalArgumentException(
           "CONCURRENTLY fails at an office whose materialized view is not populated; refresh the view without it, or after the migration");
     }
+    RestrictedSearchPath.checkForeignFunctions(connection);
   }
 
-  /**
-   * Runs an accepted script while replicated rows are absent. The head office cannot see the
-   * accesses of dynamic SQL that its own rows did not reach.
-   */
-  void replayWithoutRows(String script, List<TableCopy> copies) throws SQLException {
-    for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
-      LocalForeignKeys.runStatement(connection, copies, () -> replayStatement(statement));
-    }
+  Result getResult() {
+    return new Result(acceptedScript.toString(), List.copyOf(notices));
   }
 
-  private void replayStatement(ScriptText.Statement statement) throws SQLException {
-    Execution execution =
-        runStatement(statement, ScriptRunner.toInnerStatement(statement.text()), true);
-    if (execution.hasScanned() && execution.derivesLocalRows()) {
+  static String abbreviateStatement(SqlTokens statement) {
+    String text = statement.getText().replaceAll("\\s+", " ");
+    return "\"" + Ascii.truncate(text, MAX_QUOTED_LENGTH, "...") + "\"";
+  }
+
+  /** Returns whether it is a query that names a function which PostgreSQL does not supply. */
+  private boolean isFunctionCall(SqlTokens statement) throws SQLException {
+    return statement.matches(0, "select|with")
+        && Collections.disjoint(statement.listValues(), List.of("into", "update", "delete"))
+        && Sql.queryBoolean(
+            connection,
+            "SELECT EXISTS (SELECT FROM pg_catalog.pg_proc WHERE oid OPERATOR(pg_catalog.>=) 16384 AND proname OPERATOR(pg_catalog.=) ANY (?::pg_catalog.name[]))",
+            (Object)
+                IntStream.range(0, statement.size())
+                    .filter(index -> statement.isName(index) && statement.matches(index + 1, "("))
+                    .mapToObj(statement::getValue)
+                    .toArray(String[]::new));
+  }
+
+  private void runStatement(String statement) throws SQLException {
+    SqlTokens tokens = new SqlTokens(statement);
+    StatementKind kind = StatementKind.of(tokens);
+    Sql.Action execution = () -> RestrictedSearchPath.runStatement(connection, statement);
+    if (kind == StatementKind.SCHEMA) {
+      execution.run();
+    } else if (kind != StatementKind.ROWS) {
       throw new IllegalArgumentException(
-          "a statement would write a local table while this office lacks replicated rows that it reads; if local rows cause that read, move those local rows to another table until the migration has run, or else rebuild this office: "
-              + statement.code().replaceAll("\\s+", " "));
+          abbreviateStatement(tokens)
+              + " is not accepted in a migration; remove transaction commands, write SELECT INTO as CREATE TABLE AS, and use only DDL, SET, SELECT, INSERT, UPDATE, DELETE, MERGE, DO and CALL");
+    } else if (plansDerivedRows(tokens)
+        || RowAccesses.measureStatement(connection, tableOids, execution).derivesLocalRows()) {
+      throw new IllegalArgumentException(
+          "a statement reads replicated rows and writes a local table, but an office can run a migration while it lacks those rows; run it as ordinary SQL where the table is needed: "
+              + abbreviateStatement(tokens));
     }
-  }
-
-  /** {@code sql} is the text with which {@code statement} runs. */
-  private Execution runStatement(ScriptText.Statement statement, String sql, boolean isReplay)
-      throws SQLException {
-    boolean createsTable =
-        SELECT_INTO.matcher(statement.code()).matches()
-            || CREATE_TABLE_AS.matcher(statement.code()).matches();
-    if ((!createsTable && !QUERY.matcher(statement.code()).matches())
-        || WITH_NO_DATA.matcher(statement.code()).matches()) {
-      RestrictedSearchPath.runStatement(connection, sql);
-      return new Execution(false, false);
-    }
-    AccessCounts before = readAccessCounts();
-    RestrictedSearchPath.runStatement(connection, sql);
-    AccessCounts after = readAccessCounts();
-    StatementAccesses accesses =
-        new StatementAccesses(connection, tableOids, statement.text(), isReplay);
-    boolean hasScanned = after.scanCount() > before.scanCount();
-    boolean hasWritten = createsTable || after.writeCount() > before.writeCount();
-    return new Execution(
-        hasScanned,
-        accesses.readsReplicatedRows(hasScanned) && (hasWritten || accesses.writesLocalTable()));
   }
 
   /** Unlike the counts, the plan also shows the accesses that no row causes at this office. */
-  private boolean derivesLocalRows(ScriptText.Statement statement) throws SQLException {
-    if (!ROW_WRITE.matcher(statement.code()).matches()) {
-      return false;
-    }
+  private boolean plansDerivedRows(SqlTokens statement) throws SQLException {
     try {
       return Sql.queryBoolean(
           connection,
-          "SELECT rowship.derives_local_rows(rowship.explain_statement(?), ?::pg_catalog.oid[])",
-          statement.text(),
-          tableOids);
+          "SELECT rowship.plans_derived_rows(rowship.explain_statement(?), ?::pg_catalog.oid[], ?)",
+          statement.getText(),
+          tableOids,
+          StatementKind.fillsNewTable(statement));
     } catch (SQLException e) {
       throw ScriptRunner.describeFailure(e);
     }
-  }
-
-  private AccessCounts readAccessCounts() throws SQLException {
-    return Sql.queryOne(
-        connection,
-        "SELECT * FROM rowship.count_row_accesses(?::pg_catalog.oid[])",
-        row -> new AccessCounts(row.getLong(1), row.getLong(2)),
-        tableOids);
   }
 }

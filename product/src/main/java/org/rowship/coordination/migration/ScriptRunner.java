@@ -57,13 +57,14 @@ final class ScriptRunner {
       runAsOwner(
           connection, change, () -> RestrictedSearchPath.runScript(connection, change.script()));
     } else {
-      ScriptChecks checks = new ScriptChecks(connection);
-      runAsOwner(connection, change, () -> checks.replayWithoutRows(change.script(), copies));
+      AbsentRows absentRows = new AbsentRows(connection, copies);
+      runAsOwner(connection, change, () -> absentRows.runScript(change.script()));
     }
   }
 
   /** Runs a script at the head office, and refuses what another office could not repeat. */
-  static void runCheckedScript(Connection connection, SchemaChange change) throws SQLException {
+  static ScriptChecks.Result runCheckedScript(Connection connection, SchemaChange change)
+      throws SQLException {
     RangedSequences sequences = new RangedSequences(connection, change.script());
     ScriptChecks checks = new ScriptChecks(connection);
     runAsOwner(connection, change, () -> checks.runStatements(change.script()));
@@ -73,6 +74,7 @@ final class ScriptRunner {
           "the migration sets the sequence %s, which has another range at each office; remove that statement, since the ranges already keep new keys above the earlier ones"
               .formatted(String.join(", ", changedNames)));
     }
+    return checks.getResult();
   }
 
   static void executeSql(Connection connection, String sql) throws SQLException {
@@ -81,6 +83,19 @@ final class ScriptRunner {
     } catch (SQLException e) {
       throw describeFailure(e);
     }
+  }
+
+  static String readSetting(Connection connection, String name) throws SQLException {
+    return Sql.queryString(
+        connection, "SELECT pg_catalog.current_setting(?::pg_catalog.text)", name);
+  }
+
+  static void setLocal(Connection connection, String name, String value) throws SQLException {
+    Sql.call(
+        connection,
+        "SELECT pg_catalog.set_config(?::pg_catalog.text, ?::pg_catalog.text, true)",
+        name,
+        value);
   }
 
   /** PL/pgSQL refuses {@code SELECT INTO} only as the last statement of a script. */

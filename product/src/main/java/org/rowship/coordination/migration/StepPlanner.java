@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
@@ -20,9 +18,6 @@ import org.rowship.storage.catalog.SchemaVersionStep;
  * reproduced on a change that an offline office saves in the earlier schema version.
  */
 final class StepPlanner {
-  private static final Pattern CONVERSION =
-      Pattern.compile("(?i)\\bALTER\\b[^;]*\\bTYPE\\b[^;]*\\bUSING\\b");
-
   private final Connection connection;
   private final TableDefinition before;
   private final TableDefinition after;
@@ -52,16 +47,9 @@ final class StepPlanner {
     }
   }
 
-  void checkConversions() throws SQLException {
+  void checkConversions() {
     if (!before.fileNodes().equals(after.fileNodes())
-        && (TypeConversions.hasComputedConversion(script)
-            || Stream.concat(
-                    new SqlTokens(script).listLiterals().stream(),
-                    ScriptText.readSources(connection, script).stream().skip(1))
-                .anyMatch(
-                    source ->
-                        CONVERSION.matcher(source).find()
-                            || new ScriptText(source).containsCode(CONVERSION)))) {
+        && TypeConversions.hasComputedConversion(script)) {
       throw createRefusal(
           "USING would not be applied to the changes of offline offices; widen the type without it, or only cast the column to its new type");
     }

@@ -1,124 +1,133 @@
 package org.rowship.coordination.migration;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Savepoint;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.database.SqlTokens;
 
 /**
- * Refuses a script after which a {@code token_condition} fails. A condition has no dependencies in
- * the catalog, so the script need not have altered its table.
+ * Refuses a script that can break a {@code token_condition}. PostgreSQL tracks the dependencies of
+ * an SQL-standard function body. It resolves the names of a body that is a string only when a
+ * branch runs, so a script must leave such a function, and what it names, as they are.
  */
 final class TokenConditions {
-  /**
-   * Each function as {@code name(} and each relation as {@code name}, with and without a schema.
-   */
-  private static final String NAMES =
+  private static final String OBJECTS =
       """
-      SELECT unnest(ARRAY[name, namespace::regnamespace || '.' || name]) FROM (
-        SELECT pronamespace, proname || '(' FROM pg_proc WHERE oid >= 16384
-        UNION ALL SELECT relnamespace, relname::text FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f')) object (namespace, name)
-      WHERE EXISTS (SELECT FROM rowship.replicated_table WHERE token_condition IS NOT NULL)
+      SELECT ARRAY[name, member], identity, definition FROM (
+        SELECT pronamespace, proname, proname, 'the function ' || oid::regprocedure, concat(pg_get_function_arguments(oid), prorettype, md5(prosrc))
+        FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'rowship'::regnamespace
+        UNION ALL SELECT typnamespace, typname, typname, 'the type ' || oid::regtype, '' FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typarray <> 0
+        UNION ALL SELECT relnamespace, relname, relname, 'the relation ' || oid::regclass, '' FROM pg_class WHERE oid >= 16384 AND relkind NOT IN ('i', 'I', 't')
+        UNION ALL SELECT relnamespace, relname, attname, format('the column %s.%I', c.oid::regclass, attname), atttypid::text
+        FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE c.oid >= 16384 AND relkind NOT IN ('i', 'I', 't') AND attnum > 0 AND NOT attisdropped
+      ) object (namespace, name, member, identity, definition)
+      WHERE namespace::regnamespace::text !~ '^(pg_|rowship$|rowship_shadow$)'
+        AND EXISTS (SELECT FROM rowship.replicated_table WHERE token_condition ~ '[.]')
       """;
 
-  /** Matches a function's or a relation's name in the form of {@link #NAMES}. */
-  private static final Pattern REFERENCE =
-      Pattern.compile("(?U)[\\w.]+\\(|(?<=\\b(?:from|join) )[\\w.]++(?!\\()");
+  private static final String STRING_FUNCTIONS =
+      ScriptText.CALLED_NAMES
+          + """
+          SELECT p.oid::regprocedure::text, concat_ws(' ', quote_ident(proname), pg_get_function_arguments(p.oid), prosrc), lanname IN ('sql', 'plpgsql')
+          FROM called JOIN pg_proc p ON proname = name JOIN pg_language l ON l.oid = prolang
+          WHERE rowship.is_application_object('pg_proc', p.oid, pronamespace) AND prosqlbody IS NULL AND lanname NOT IN ('c', 'internal') ORDER BY 1
+          """;
 
-  private final Set<String> earlierNames;
-  private final Map<String, CalledFunctions> functionsByExpression = new HashMap<>();
+  private final Set<CatalogObject> earlierObjects;
 
   private record Condition(String tableName, String expression) {}
 
-  /** Must precede the script. */
-  TokenConditions(Connection connection) throws SQLException {
-    earlierNames = Set.copyOf(Sql.queryStrings(connection, NAMES));
-    for (Condition condition : readConditions(connection)) {
-      if (!functionsByExpression.containsKey(condition.expression())) {
-        functionsByExpression.put(
-            condition.expression(), new CalledFunctions(connection, condition.expression()));
-      }
+  /** Code that uses it has each of {@code names}. */
+  private record CatalogObject(List<String> names, String identity, String definition) {}
+
+  private record StringFunction(String name, SqlTokens source, boolean isSql) {
+    boolean hasComputedSql() {
+      return !isSql || source.listValues().contains("execute");
+    }
+
+    /** A literal can have a name too, as in {@code nextval('x')}. */
+    boolean mentionsName(String objectName) {
+      return Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(objectName) + "(?!\\w)")
+          .matcher(isSql ? String.join(" ", source.listValues()) : source.getText())
+          .find();
     }
   }
 
-  private static List<Condition> readConditions(Connection connection) throws SQLException {
-    return Sql.query(
-        connection,
-        "SELECT relation::text, token_condition FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation WHERE token_condition IS NOT NULL",
-        row -> new Condition(row.getString(1), row.getString(2)));
+  /** Must precede the script. */
+  TokenConditions(Connection connection) throws SQLException {
+    earlierObjects = readObjects(connection);
   }
 
   void checkConditions(Connection connection) throws SQLException {
-    Set<String> removedNames =
-        Sets.difference(earlierNames, Set.copyOf(Sql.queryStrings(connection, NAMES)));
-    for (Condition condition : readConditions(connection)) {
+    Set<CatalogObject> changedObjects =
+        Sets.symmetricDifference(earlierObjects, readObjects(connection)).immutableCopy();
+    for (Condition condition :
+        Sql.query(
+            connection,
+            "SELECT relation::text, token_condition FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation WHERE token_condition IS NOT NULL",
+            row -> new Condition(row.getString(1), row.getString(2)))) {
       try {
         Sql.execute(
             connection,
             "SELECT FROM %s t WHERE (\n%s\n) LIMIT 0"
                 .formatted(condition.tableName(), condition.expression()));
-        evaluateCondition(connection, condition);
-        checkReferences(connection, condition, removedNames);
-        requireNonNull(functionsByExpression.get(condition.expression())).checkNames();
       } catch (SQLException e) {
         if (SqlStates.isLockFailure(e)) {
           throw e;
         }
-        throw new IllegalArgumentException(
-            "the migration is refused for %s: its token_condition '%s' would fail: %s"
-                .formatted(condition.tableName(), condition.expression(), e.getMessage()),
-            e);
+        throw createRefusal(condition, "would fail: " + e.getMessage());
       }
+      checkFunctions(connection, condition, changedObjects);
     }
   }
 
-  /** One row does not reach each branch of a function, so its body is searched too. */
-  private static void checkReferences(
-      Connection connection, Condition condition, Set<String> removedNames) throws SQLException {
-    for (String source : ScriptText.readSources(connection, condition.expression())) {
-      for (ScriptText.Statement statement : new ScriptText(source).getStatements()) {
-        String code =
-            statement.code().toLowerCase(Locale.ROOT).replaceAll("\\s+", " ").replace(" (", "(");
-        for (Matcher reference = REFERENCE.matcher(code); reference.find(); ) {
-          if (removedNames.contains(reference.group())) {
-            throw new SQLException(
-                "a function that it calls still uses " + reference.group().replace("(", "()"));
-          }
-        }
-      }
-    }
-  }
-
-  /**
-   * The names in a function's body are resolved only when it runs. An empty table supplies a row of
-   * nulls, which the function may reject with another error.
-   */
-  private static void evaluateCondition(Connection connection, Condition condition)
+  private void checkFunctions(
+      Connection connection, Condition condition, Set<CatalogObject> changedObjects)
       throws SQLException {
-    Savepoint start = connection.setSavepoint();
-    try {
-      ApplicationSettings.executeScript(
-          connection,
-          "SELECT (\n%s\n) FROM (SELECT) one LEFT JOIN (TABLE %s LIMIT 1) t ON true"
-              .formatted(condition.expression(), condition.tableName()));
-    } catch (SQLException e) {
-      if (SqlStates.hasState(e, ScriptRunner.UNDEFINED_NAME)) {
-        throw e;
+    for (StringFunction function :
+        Sql.query(
+            connection,
+            STRING_FUNCTIONS,
+            row ->
+                new StringFunction(
+                    row.getString(1), new SqlTokens(row.getString(2)), row.getBoolean(3)),
+            (Object) ScriptText.listNames(condition.expression()))) {
+      boolean hasComputedSql = function.hasComputedSql();
+      List<String> identities =
+          changedObjects.stream()
+              .filter(
+                  object ->
+                      (hasComputedSql && earlierObjects.contains(object))
+                          || object.names().stream().allMatch(function::mentionsName))
+              .map(CatalogObject::identity)
+              .distinct()
+              .sorted()
+              .toList();
+      if (!identities.isEmpty()) {
+        throw createRefusal(
+            condition,
+            "calls %s, whose body is a string that PostgreSQL does not check, and the migration changes %s; in this migration, replace that function by one with a RETURN or BEGIN ATOMIC body"
+                .formatted(function.name(), String.join(", ", identities)));
       }
     }
-    connection.rollback(start);
-    connection.releaseSavepoint(start);
+  }
+
+  private static Set<CatalogObject> readObjects(Connection connection) throws SQLException {
+    return Set.copyOf(
+        Sql.query(
+            connection,
+            OBJECTS,
+            row -> new CatalogObject(Sql.getStrings(row, 1), row.getString(2), row.getString(3))));
+  }
+
+  private static IllegalArgumentException createRefusal(Condition condition, String cause) {
+    return new IllegalArgumentException(
+        "the migration is refused for %s: its token_condition '%s' %s"
+            .formatted(condition.tableName(), condition.expression(), cause));
   }
 }

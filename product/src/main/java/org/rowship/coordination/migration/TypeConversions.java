@@ -1,5 +1,7 @@
 package org.rowship.coordination.migration;
 
+import org.rowship.platform.database.SqlTokens;
+
 /** Reads the {@code USING} clauses of {@code ALTER COLUMN TYPE}, which leave no catalog entry. */
 final class TypeConversions {
   private TypeConversions() {}

@@ -102,7 +102,7 @@ public final class ViolatingRows {
       finder.findKeys(
           officeId,
           backoff,
-          version == 0 ? null : migration.change(),
+          version == 0 ? null : migration,
           "ORDER BY (%s) IS TRUE, t._edited_at".formatted(isUnseen));
     } finally {
       connection.rollback();
@@ -119,8 +119,9 @@ public final class ViolatingRows {
   }
 
   private void findKeys(
-      int officeId, LockBackoff backoff, @Nullable SchemaChange change, String orderClause)
+      int officeId, LockBackoff backoff, @Nullable Migration migration, String orderClause)
       throws SQLException {
+    String script = migration == null ? "" : migration.change().script();
     Catalog catalog = new MigrationTransaction(connection, officeId, backoff).getCatalog();
     Sql.execute(connection, "SET LOCAL rowship.keeps_validation = on");
     List<TableCopy> copies =
@@ -128,10 +129,11 @@ public final class ViolatingRows {
             connection,
             catalog,
             orderClause,
-            change == null ? List.of() : AlteredTables.predictIds(connection, change.script()),
+            migration == null ? List.of() : AlteredTables.predictIds(connection, script),
             currentCopies -> {
-              if (change != null && !change.script().isEmpty()) {
-                ScriptRunner.runScript(connection, change, currentCopies);
+              if (migration != null && !script.isEmpty()) {
+                ConstraintNames.prepareNames(connection, catalog, migration);
+                ScriptRunner.runScript(connection, migration.change(), currentCopies);
               }
             });
     for (TableCopy copy : copies) {

@@ -8,6 +8,16 @@ import org.rowship.platform.database.Sql;
 
 /** Maintains what the event triggers of {@code ddl_guard.sql} compare and refuse. */
 public final class DdlGuard {
+  /** Flyway's table can have any name. */
+  private static final String IS_MIGRATION_HISTORY =
+      "SELECT relname = 'django_migrations' OR ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid) @> '{installed_rank,checksum,installed_by}' FROM pg_class c WHERE oid = ?::regclass";
+
+  private static final String HISTORY_TRIGGER =
+      """
+      CREATE OR REPLACE TRIGGER rowship_migration_history BEFORE INSERT ON %s WHEN (rowship.is_application_outside_head())
+        EXECUTE FUNCTION rowship.refuse_statement('it would mark a migration as done at every office, although only this one has run it; migrate at the head office, with "rowship schema apply"')
+      """;
+
   private DdlGuard() {}
 
   /** Fails with the cause and the remedy if {@code table} cannot be replicated. */
@@ -57,8 +67,11 @@ public final class DdlGuard {
     }
   }
 
-  /** Refuses the statements that would change rows without being captured. */
+  /** Refuses the statements that would change rows or the schema at this office alone. */
   static void installStatementTriggers(Connection connection, String table) throws SQLException {
+    if (Sql.queryBoolean(connection, IS_MIGRATION_HISTORY, table)) {
+      Sql.execute(connection, HISTORY_TRIGGER.formatted(table));
+    }
     for (String member : getTableTree(connection, table)) {
       Sql.execute(
           connection,

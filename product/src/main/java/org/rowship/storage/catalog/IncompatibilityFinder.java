@@ -58,8 +58,8 @@ public final class IncompatibilityFinder {
 
   /**
    * Describes each column that is too narrow for its keys, draws them from a sequence without a
-   * range, or names large objects. It checks {@code tableIds} and the tables from which their keys
-   * come, or all tables if that is null.
+   * range, or names large objects, and each name that is a keyword. It checks {@code tableIds} and
+   * the tables from which their keys come, or all tables if that is null.
    */
   public static List<String> findColumnObstacles(
       Connection connection, @Nullable List<Integer> tableIds) throws SQLException {
@@ -72,9 +72,11 @@ public final class IncompatibilityFinder {
         SELECT message FROM (SELECT ARRAY(
           SELECT relation FROM source JOIN rowship.replicated_table USING (relation) WHERE definition IS NOT NULL)) t (tables), LATERAL (
           SELECT message FROM rowship.find_column_obstacles(tables)
+          UNION ALL SELECT message FROM rowship.find_keyword_names(tables, ?)
           UNION ALL SELECT message FROM rowship.find_sequence_obstacles(tables, is_bound_only => true)) obstacle
         """,
-        tableIds == null ? null : (Object) Ints.toArray(tableIds));
+        tableIds == null ? null : (Object) Ints.toArray(tableIds),
+        SchemaDescription.NEW_KEYWORDS);
   }
 
   private void resolveNames(List<TableConfig> addedTables) throws SQLException {
@@ -117,6 +119,10 @@ public final class IncompatibilityFinder {
         tables);
     dependents.forEach(dependent -> scriptParts.add("\n" + dependent.createScript()));
     if (areTablesNew) {
+      addIncompatibilitys(
+          "SELECT * FROM rowship.find_keyword_names(?::regclass[], '%s')"
+              .formatted(SchemaDescription.NEW_KEYWORDS),
+          tables);
       addIncompatibilitys(
           "SELECT * FROM rowship.find_path_obstacles(?::regclass[]) ORDER BY 1", tables);
       addIncompatibilitys(

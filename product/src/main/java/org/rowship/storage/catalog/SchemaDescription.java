@@ -28,9 +28,10 @@ public record SchemaDescription(Map<String, SchemaObject> objects) {
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   /** Only PostgreSQL 16 or 17 and later quote these names. */
-  private static final Pattern QUOTED_NEW_KEYWORD =
-      Pattern.compile(
-          "\"(json(_(array|arrayagg|exists|object|objectagg|query|scalar|serialize|table|value))?|merge_action|system_user)\"");
+  static final String NEW_KEYWORDS =
+      "json(_(array|arrayagg|exists|object|objectagg|query|scalar|serialize|table|value))?|merge_action|system_user";
+
+  private static final Pattern QUOTED_NEW_KEYWORD = Pattern.compile("\"(" + NEW_KEYWORDS + ")\"");
 
   /**
    * Also normalizes a description that release 0.2.0 exported. The name of a table or type must be

@@ -1,12 +1,11 @@
-package org.rowship.coordination.migration;
+package org.rowship.platform.database;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-final class ScriptTextTest {
+final class SqlTokensTest {
   @Test
   void splitsOnlyAtTheEndsOfStatements() {
     List<String> statements =
@@ -18,17 +17,6 @@ final class ScriptTextTest {
             "CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN a THEN 1 END; SELECT 2; END;",
             "CREATE PROCEDURE p() BEGIN ATOMIC END;",
             "SELECT 'unterminated;");
-    assertThat(new ScriptText(String.join("", statements)).getStatements())
-        .extracting(ScriptText.Statement::text)
-        .isEqualTo(statements);
-  }
-
-  @Test
-  void findsCodeAcrossCommentsAndInsideLiterals() {
-    Pattern pattern = Pattern.compile("ALTER[^;]*USING");
-    assertThat(new ScriptText("ALTER \"a;\" -- ;\n USING").containsCode(pattern)).isTrue();
-    assertThat(new ScriptText("DO $$ EXECUTE 'ALTER /* ; */ USING' $$").containsCode(pattern))
-        .isTrue();
-    assertThat(new ScriptText("ALTER a; USING -- ALTER USING").containsCode(pattern)).isFalse();
+    assertThat(SqlTokens.splitScript(String.join("", statements))).isEqualTo(statements);
   }
 }
