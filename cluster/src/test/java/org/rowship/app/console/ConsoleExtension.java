@@ -47,7 +47,7 @@ final class ConsoleExtension implements AfterEachCallback {
   }
 
   @Override
-  public void afterEach(ExtensionContext context) {
+  public void afterEach(ExtensionContext context) throws Exception {
     if (browser != null) {
       browser.close();
       assertThat(

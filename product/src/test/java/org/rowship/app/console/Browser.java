@@ -3,6 +3,7 @@ package org.rowship.app.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -38,6 +39,7 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
         return box && element.contains(document.elementFromPoint(point.x, point.y)) && point;
       })""";
 
+  private final Path socketDirectory;
   private final Process process;
   private final WebSocket socket;
   private final AtomicInteger nextId = new AtomicInteger();
@@ -67,8 +69,9 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
                 "--user-data-dir=" + profileDirectory,
                 "about:blank")
             .redirectOutput(ProcessBuilder.Redirect.DISCARD);
-    // A killed Chromium leaves the directory of its socket behind.
-    builder.environment().put("TMPDIR", profileDirectory.toString());
+    // A killed Chromium leaves the directory of its socket behind. That path must fit 108 bytes.
+    socketDirectory = Files.createTempDirectory(Path.of("/tmp"), "rowship-browser-");
+    builder.environment().put("TMPDIR", socketDirectory.toString());
     process = builder.start();
     String address =
         process
@@ -186,11 +189,12 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     socket.abort();
     List<ProcessHandle> descendants = process.descendants().toList();
     process.destroyForcibly().onExit().join();
     descendants.forEach(ProcessHandle::destroyForcibly);
+    MoreFiles.deleteRecursively(socketDirectory);
   }
 
   /** Returns the first value of {@code condition} that is true or an object. */
