@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
+import org.rowship.coordination.recovery.PostgresHistoryStore;
 import org.rowship.coordination.token.PostgresResumptionStore;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -63,7 +64,7 @@ final class PostgresStorageIT extends StorageContract {
     openStores();
     Sql.execute(
         connection,
-        "DELETE FROM rowship.segment; DELETE FROM rowship.part; DELETE FROM rowship.outgoing_state; DELETE FROM rowship.token_resumption");
+        "DELETE FROM rowship.segment; DELETE FROM rowship.part; DELETE FROM rowship.outgoing_state; DELETE FROM rowship.token_resumption; DELETE FROM rowship.history_sample; DELETE FROM rowship.own_history");
   }
 
   @AfterEach
@@ -78,6 +79,7 @@ final class PostgresStorageIT extends StorageContract {
     segments = new PostgresSegmentStore(connection);
     appender = new PostgresLogAppender(writer);
     snapshots = new OutgoingSnapshots(connection);
+    history = new PostgresHistoryStore(connection);
     resumption = new PostgresResumptionStore(connection, readOrigin());
   }
 

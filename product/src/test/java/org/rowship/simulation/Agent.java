@@ -1,9 +1,14 @@
 package org.rowship.simulation;
 
 import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Futures;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
+import org.rowship.coordination.recovery.HistoryContext;
+import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.coordination.recovery.SampleClient;
 import org.rowship.coordination.token.Suspension;
 import org.rowship.core.conflict.MergeBarrier;
 import org.rowship.core.token.ContinuityProof;
@@ -32,6 +37,8 @@ final class Agent implements OfficeProgress {
   final Capture capture;
   final FakeApplier applier;
   final Retention retention;
+  final FakeHistoryStore historyStore;
+  final HistoryGuard historyGuard;
   final Peers peers;
   final Suspension suspension;
   final ContinuityProof continuity;
@@ -51,7 +58,7 @@ final class Agent implements OfficeProgress {
 
   private record QueuedTask(String name, TaskGroup.Task task) {}
 
-  Agent(Server server, ContinuityProof continuity) throws SQLException {
+  Agent(Server server, ContinuityProof continuity, SampleClient sampleClient) throws SQLException {
     this.server = server;
     this.continuity = continuity;
     environment = server.environment;
@@ -62,6 +69,8 @@ final class Agent implements OfficeProgress {
     refreshTopology();
 
     storage = new FakeLogStorage(server.database);
+    historyStore =
+        new FakeHistoryStore(server.database, environment.membership(), environment.fault());
     Marks marks = new Marks(disk.marks);
     applied = new AppliedVersionVector(disk.applied, disk.hasRows);
     log = new SegmentLog(storage, disk.applied, marks.get(officeId), disk.logStart);
@@ -80,10 +89,15 @@ final class Agent implements OfficeProgress {
             ticker,
             /* minRelayedRowCount= */ 0);
     applier = new FakeApplier(server, context);
-    retention = new Retention(server, context);
-    snapshotSender = new SnapshotSender(context, new FakeSnapshotSource(server, storage));
-    snapshotTarget = new FakeSnapshotTarget(server, context, storage);
+    retention = new Retention(server, context, historyStore);
+    snapshotSender =
+        new SnapshotSender(context, new FakeSnapshotSource(server, storage, historyStore));
+    snapshotTarget = new FakeSnapshotTarget(server, context, storage, historyStore);
     snapshotReceiver = new SnapshotReceiver(context, snapshotSender, snapshotTarget);
+    historyGuard =
+        new HistoryGuard(
+            new HistoryContext(this, log, marks, historyStore, sampleClient),
+            this::captureCommitted);
     // Only the session with a retired office reads the catalog.
     LocalOffice local =
         new LocalOffice(
@@ -97,7 +111,7 @@ final class Agent implements OfficeProgress {
             (peerId, peerLogged) -> {},
             snapshotSender,
             snapshotReceiver,
-            new FakeHistoryCheck(marks, environment),
+            new ObservedHistoryCheck(officeId, historyGuard, marks, environment),
             ticker);
     peers = new Peers(local, this::getTopology, retiredId -> false, link -> null, taskStarter);
 
@@ -122,6 +136,19 @@ final class Agent implements OfficeProgress {
   void commitLog() throws SQLException {
     writer.commitQueuedRequests(storage);
     environment.history().checkAppliedVersionVector(server.getDisk());
+  }
+
+  /** Logs each commit, for which the production code would wait. */
+  Future<?> captureCommitted() {
+    while (server.publishCommit()) {}
+    try {
+      do {
+        commitLog();
+      } while (capture.captureTransactions(Integer.MAX_VALUE));
+      return Futures.immediateVoidFuture();
+    } catch (SQLException e) {
+      return Futures.immediateFailedFuture(e);
+    }
   }
 
   void flushLog() throws SQLException {

@@ -82,10 +82,8 @@ final class Capture implements GapRule.CounterUsage<RuntimeException> {
   void closeGaps() {
     CounterSet unused = GapRule.findClosableGaps(this, true);
     if (!unused.isEmpty()) {
-      writer.append(
-          server.getOfficeId(),
-          List.of(),
-          List.of(Segment.ofChanges(server.origin, unused, List.of())));
+      writer.appendDurably(
+          server.getOfficeId(), Segment.ofChanges(server.origin, unused, List.of()));
     }
   }
 

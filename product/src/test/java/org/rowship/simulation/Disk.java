@@ -1,6 +1,7 @@
 package org.rowship.simulation;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,10 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.rowship.coordination.recovery.OwnHistory;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.LogAppender;
@@ -32,6 +35,10 @@ final class Disk {
 
   final Map<Integer, Mark> marks = new TreeMap<>();
   final Map<Integer, SnapshotHeader> snapshotHeaders = new TreeMap<>();
+
+  final Map<OwnHistory, VersionVector> ownChanges = new EnumMap<>(OwnHistory.class);
+  final Map<Long, ComparisonRequest> requests = new TreeMap<>();
+  private final Map<Integer, TreeMap<Long, Sample>> samplesByChannel = new TreeMap<>();
 
   final Set<Long> settledMoveIds = new TreeSet<>();
   final Set<ChangeId> examinedLoserIds = new HashSet<>();
@@ -55,6 +62,10 @@ final class Disk {
     copy.marks.putAll(marks);
     copy.snapshotHeaders.putAll(snapshotHeaders);
 
+    copy.ownChanges.putAll(ownChanges);
+    copy.requests.putAll(requests);
+    samplesByChannel.forEach((channel, samples) -> copy.getSamples(channel).putAll(samples));
+
     copy.settledMoveIds.addAll(settledMoveIds);
     copy.examinedLoserIds.addAll(examinedLoserIds);
     copy.applied = applied;
@@ -65,6 +76,16 @@ final class Disk {
     copy.visibleIds.addAll(visibleIds);
     copy.lastTransaction = lastTransaction;
     return copy;
+  }
+
+  /** Returns the archived history samples of {@code channel} by position. */
+  Map<Long, Sample> getSamples(int channel) {
+    return samplesByChannel.computeIfAbsent(channel, unused -> new TreeMap<>());
+  }
+
+  /** Returns the applied changes and the uncaptured ones. */
+  VersionVector getVisibleVersionVector() {
+    return outbox.stream().map(Transaction::getVersionVector).reduce(applied, VersionVector::union);
   }
 
   /** Returns whether the change {@code id} is visible or in the log. */

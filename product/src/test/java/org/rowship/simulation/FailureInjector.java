@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.rowship.core.segment.Mark;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 
 /**
  * Cuts links, restarts agents, crashes databases, replaces disks, deletes segments and moves
@@ -37,18 +39,25 @@ final class FailureInjector {
     int officeId = agent.getOfficeId();
     FakeDatabase database = agent.server.database;
     switch (environment.random().nextInt(13)) {
+      case 0, 1, 2 -> crashDatabase(agent);
+      case 3, 4 -> backups.put(officeId, database.recoverDisk(database.getUnflushedCount()));
+      case 5 -> tryRestoreBackup(agent, backups.getOrDefault(officeId, database.durable));
+      case 6 ->
+          tryReplaceDisk(agent, environment.isOneIn(2) ? new Disk() : database.durable, false);
+      default -> injectLosslessFailure(agent);
+    }
+  }
+
+  void injectLosslessFailure(Agent agent) throws SQLException {
+    int officeId = agent.getOfficeId();
+    switch (environment.random().nextInt(6)) {
       case 0, 1 ->
           network.getLinkEnds(officeId).stream()
               .filter(end -> environment.isOneIn(2))
               .forEach(end -> end.close("the link is cut"));
       case 2 -> network.startAgent(agent.server, new ContinuityProof());
-      case 3, 4, 5 -> crashDatabase(agent);
-      case 6, 7 -> backups.put(officeId, database.recoverDisk(database.getUnflushedCount()));
-      case 8 -> tryReplaceDisk(agent, backups.getOrDefault(officeId, database.durable), false);
-      case 9 ->
-          tryReplaceDisk(agent, environment.isOneIn(2) ? new Disk() : database.durable, false);
-      case 10 -> agent.retention.deleteSegments(agent.getTopology().getNeighborIds(officeId));
-      case 11 -> agent.retention.deleteSegments(List.of());
+      case 3 -> agent.retention.deleteSegments(agent.getTopology().getNeighborIds(officeId));
+      case 4 -> agent.retention.deleteSegments(List.of());
       default -> moveOffice(officeId);
     }
   }
@@ -57,7 +66,7 @@ final class FailureInjector {
   void revertHeadOffice() throws SQLException {
     Agent head = network.getAgent(Membership.HEAD_ID);
     Disk current = head.server.database.durable.copy();
-    if (tryReplaceDisk(head, previousHeadDisk, false)) {
+    if (tryRestoreBackup(head, previousHeadDisk)) {
       network
           .getAgent(Membership.HEAD_ID)
           .applier
@@ -66,7 +75,22 @@ final class FailureInjector {
     previousHeadDisk = current;
   }
 
-  private void moveOffice(int officeId) {
+  private boolean tryRestoreBackup(Agent agent, Disk backup) throws SQLException {
+    if (!tryReplaceDisk(agent, backup, false)) {
+      return false;
+    }
+    int officeId = agent.getOfficeId();
+    VersionVector own = backup.getVisibleVersionVector().filterOffice(officeId);
+    for (int neighborId : network.getAgent(officeId).getNeighborIds()) {
+      environment
+          .history()
+          .recordAmbiguousChanges(
+              own.subtract(backup.marks.getOrDefault(neighborId, Mark.START).versionVector()));
+    }
+    return true;
+  }
+
+  void moveOffice(int officeId) {
     if (officeId != Membership.HEAD_ID
         && environment
             .membership()

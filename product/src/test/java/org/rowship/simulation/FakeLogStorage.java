@@ -3,10 +3,12 @@ package org.rowship.simulation;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.rowship.core.change.Change;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.SnapshotHeader;
@@ -14,6 +16,7 @@ import org.rowship.core.shipping.Message;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.MvccSnapshot;
 import org.rowship.replication.snapshot.SnapshotStore;
+import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogAppender;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentStore;
@@ -50,6 +53,17 @@ record FakeLogStorage(FakeDatabase database) implements SegmentStore, LogAppende
       }
     }
     return entries;
+  }
+
+  List<Change> readLoggedChanges(VersionVector ids) throws SQLException {
+    List<Change> changes = new ArrayList<>();
+    for (LogEntry entry : database.visible.entries.values()) {
+      if (!ids.intersect(entry.segment().getVersionVector()).isEmpty()) {
+        ChunkReader.forEachBlock(this, entry.segment(), changes::addAll);
+      }
+    }
+    changes.removeIf(change -> !ids.contains(change.id()));
+    return changes;
   }
 
   @Override

@@ -19,15 +19,13 @@ import org.rowship.replication.snapshot.SnapshotStore;
 import org.rowship.storage.log.LogAppender;
 
 /** Models the queries that build a snapshot for the production {@code SnapshotSender}. */
-record FakeSnapshotSource(Server server, FakeLogStorage storage)
+record FakeSnapshotSource(Server server, FakeLogStorage storage, FakeHistoryStore historyStore)
     implements SnapshotSource, SnapshotSource.Session {
   @Override
   public SnapshotHeader buildSnapshot(VersionVector since, Consumer<SnapshotHeader> listener) {
     Disk disk = server.getDisk();
     VersionVector covered =
-        disk.outbox.stream()
-            .map(Transaction::getVersionVector)
-            .reduce(disk.applied, VersionVector::union);
+        disk.getVisibleVersionVector().subtract(historyStore.readDoubtfulClaims().intersect(since));
     List<Change> changes = selectChanges(since);
     long payloadId = server.environment.random().nextLong();
     server.environment.history().recordSnapshot(payloadId, disk);

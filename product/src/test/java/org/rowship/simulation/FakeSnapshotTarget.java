@@ -17,6 +17,7 @@ import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.snapshot.IncomingSnapshot;
+import org.rowship.replication.snapshot.SnapshotSamples;
 import org.rowship.replication.snapshot.SnapshotTarget;
 import org.rowship.replication.snapshot.TransferContext;
 import org.rowship.storage.log.ChannelStatus;
@@ -27,17 +28,24 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
   private final Server server;
   private final TransferContext context;
   private final FakeLogStorage storage;
+  private final FakeHistoryStore historyStore;
   private final Message.SnapshotPreference preference;
   private IncomingSnapshot incoming;
+  private int senderId;
   private Runnable endAction;
 
   /** Set from the merge's commit until the log in memory has learned of it. */
   private VersionVector logStartAddition;
 
-  FakeSnapshotTarget(Server server, TransferContext context, FakeLogStorage storage) {
+  FakeSnapshotTarget(
+      Server server,
+      TransferContext context,
+      FakeLogStorage storage,
+      FakeHistoryStore historyStore) {
     this.server = server;
     this.context = context;
     this.storage = storage;
+    this.historyStore = historyStore;
     preference =
         new Message.SnapshotPreference(
             server.environment.isOneIn(4), server.environment.isOneIn(2), false);
@@ -124,11 +132,14 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
     }
     supersededLosers.forEach(writer::insertSupersededLoser);
     logStartAddition = covered.subtract(context.log().getLogged());
+    SnapshotSamples samples = new SnapshotSamples(senderId, id -> !writer.isKnown(id));
+    rows.values().forEach(samples::recordChanges);
     storage.assignSnapshot(context.officeId(), header);
     writer.commitRows(
         server.environment.history().getSnapshotIds(header.chunkedPayload().id()),
         covered,
         logStartAddition);
+    samples.listSamples().forEach(historyStore::insertSnapshotSample);
     storage.flushCommits();
     context.applied().add(covered);
   }
@@ -137,6 +148,7 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
   public SnapshotTarget.RunningMerge startMerge(
       int peerId, IncomingSnapshot snapshot, Runnable endAction) {
     incoming = snapshot;
+    senderId = peerId;
     this.endAction = endAction;
     return this;
   }

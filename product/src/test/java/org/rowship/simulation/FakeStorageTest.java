@@ -23,7 +23,9 @@ final class FakeStorageTest extends StorageContract {
     segments = storage;
     appender = storage;
     snapshots = storage;
-    resumption = new FakeResumptionStore(database, ORIGIN, new Membership(1, new Random(0)));
+    Membership membership = new Membership(1, new Random(0));
+    resumption = new FakeResumptionStore(database, ORIGIN, membership);
+    history = new FakeHistoryStore(database, membership, null);
   }
 
   @Override

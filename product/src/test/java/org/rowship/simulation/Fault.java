@@ -16,26 +16,38 @@ enum Fault {
   SKIP_FLUSH(Promise.DURABLE_CONFIRMATION),
   SKIP_SUSPENSION(Promise.TOKEN_SUSPENSION),
 
+  /** The other neighbors' marks count for a moved office only while its own mark is empty. */
+  IGNORE_MOVES_BESIDE_MARK(Promise.CONFLICT_DETECTION, Schedule.MOVES),
+  PUBLISH_LOGGED_LOSERS(Promise.NO_FALSE_CONFLICT, Schedule.WHOLE_ROUNDS),
+
   // Each of these removes one rule of merging.
-  MERGE_AT_EACH_OFFICE(Promise.MERGE_TERMINATION),
-  FORGET_MERGE_FAILURES(Promise.MERGE_TERMINATION),
-  LEAVE_MERGED_LOSER_OPEN(Promise.MERGE_TERMINATION),
-  MERGE_DELETES(Promise.MERGE_RETENTION),
-  DROP_UNMERGED_COLUMNS(Promise.MERGE_RETENTION),
-  SKIP_REPLACED_WINNER_LOG(Promise.MERGE_RETENTION),
-  MERGE_WHILE_SUSPENDED(Promise.MERGE_RESULT),
-  MERGE_DESPITE_MISSING_BASE(Promise.MERGE_RESULT),
-  MERGE_OVER_CHANGED_WINNER(Promise.MERGE_RETENTION),
+  MERGE_AT_EACH_OFFICE(Promise.MERGE_TERMINATION, Schedule.MERGES),
+  FORGET_MERGE_FAILURES(Promise.MERGE_TERMINATION, Schedule.MERGES),
+  LEAVE_MERGED_LOSER_OPEN(Promise.MERGE_TERMINATION, Schedule.MERGES),
+  MERGE_DELETES(Promise.MERGE_RETENTION, Schedule.MERGES),
+  DROP_UNMERGED_COLUMNS(Promise.MERGE_RETENTION, Schedule.MERGES),
+  SKIP_REPLACED_WINNER_LOG(Promise.MERGE_RETENTION, Schedule.MERGES),
+  MERGE_WHILE_SUSPENDED(Promise.MERGE_RESULT, Schedule.MERGES),
+  MERGE_DESPITE_MISSING_BASE(Promise.MERGE_RESULT, Schedule.MERGES),
+  MERGE_OVER_CHANGED_WINNER(Promise.MERGE_RETENTION, Schedule.MERGES),
 
   // Each of these removes one rule of the recipes.
-  RUN_TRIGGER_FOR_MERGES(Promise.MERGE_RESULT),
-  LET_TIMESTAMPS_DECREASE(Promise.MERGE_RESULT),
-  SUM_SUBTOTALS(Promise.MERGE_RESULT),
-  COMMIT_MOVEMENT_SEPARATELY(Promise.MERGE_RESULT);
+  RUN_TRIGGER_FOR_MERGES(Promise.MERGE_RESULT, Schedule.MERGES),
+  LET_TIMESTAMPS_DECREASE(Promise.MERGE_RESULT, Schedule.MERGES),
+  SUM_SUBTOTALS(Promise.MERGE_RESULT, Schedule.MERGES),
+  COMMIT_MOVEMENT_SEPARATELY(Promise.MERGE_RESULT, Schedule.MERGES);
 
   final Promise brokenPromise;
 
+  /** The only schedule that is searched for the fault, or null for all. */
+  final Schedule schedule;
+
   Fault(Promise brokenPromise) {
+    this(brokenPromise, null);
+  }
+
+  Fault(Promise brokenPromise, Schedule schedule) {
     this.brokenPromise = brokenPromise;
+    this.schedule = schedule;
   }
 }

@@ -40,6 +40,9 @@ final class History {
   /** The changes that only a backup had for a while, so that no office could wait for them. */
   private final Set<ChangeId> restoredIds = new HashSet<>();
 
+  /** The changes that may become false conflicts, because a memory rollback would look the same. */
+  private final Set<ChangeId> ambiguousIds = new HashSet<>();
+
   History(Set<Promise> promises) {
     this.promises = promises;
   }
@@ -74,6 +77,15 @@ final class History {
   void recordRestore(Disk restored, List<Disk> earlierDisks) {
     restoredIds.addAll(
         Sets.difference(collectHeldIds(List.of(restored)), collectHeldIds(earlierDisks)));
+  }
+
+  /**
+   * Records changes that a neighbor claims, and whose own office has no record of their delivery.
+   */
+  void recordAmbiguousChanges(VersionVector changes) {
+    if (!changes.isEmpty()) {
+      savedChanges.keySet().stream().filter(changes::contains).forEach(ambiguousIds::add);
+    }
   }
 
   Set<ChangeId> getSnapshotIds(long payloadId) {
@@ -145,6 +157,15 @@ final class History {
     }
   }
 
+  /** {@code staged} is published as a conflict, and {@code isLoser} if its original is one too. */
+  void checkPublication(Change staged, boolean isLoser) {
+    check(Promise.NO_FALSE_CONFLICT, !isLoser, () -> staged.id() + " is listed twice");
+    check(
+        Promise.NO_FALSE_CONFLICT,
+        ambiguousIds.contains(staged.id()),
+        () -> staged.id() + " is published as a conflict");
+  }
+
   void checkSilence(boolean isSilent) {
     check(Promise.NO_ECHO, isSilent, () -> "the healed network keeps sending");
   }
@@ -168,7 +189,7 @@ final class History {
                     List.of(
                         row.winner().stamp(),
                         Arrays.toString(row.winner().values()),
-                        row.getLoserIds(Loser::isReported)));
+                        Sets.difference(row.getLoserIds(Loser::isReported), ambiguousIds)));
     check(
         Promise.CONVERGENCE,
         describe.apply(disk).equals(describe.apply(other)),
@@ -218,16 +239,21 @@ final class History {
             .map(Change::id)
             .toList();
     Set<ChangeId> losers = Set.copyOf(heads.subList(1, heads.size()));
+    Set<ChangeId> toleratedIds = Sets.intersection(bases, ambiguousIds);
     check(
         Promise.CONFLICT_DETECTION,
         row != null
             && row.winner().id().equals(heads.get(0))
-            && row.getLoserIds(visibleIds.containsAll(bases) ? Loser::isReported : loser -> true)
+            && Sets.difference(
+                    row.getLoserIds(
+                        visibleIds.containsAll(bases) ? Loser::isReported : loser -> true),
+                    toleratedIds)
                 .equals(losers),
         () -> "expected the heads " + heads + " in " + row);
     if (row != null) {
       Set<ChangeId> reportedIds = row.getLoserIds(Loser::isReported);
-      for (ChangeId id : Sets.union(reportedIds, row.supersededIds())) {
+      for (ChangeId id :
+          Sets.difference(Sets.union(reportedIds, row.supersededIds()), toleratedIds)) {
         check(
             Promise.CONFLICT_DETECTION,
             changesByKey.get(row.winner().key()).stream()

@@ -44,6 +44,7 @@ final class LinkEnd implements Link {
   private final Set<Long> sentPayloadIds = new HashSet<>();
   private LinkEnd remote;
   private boolean hasSentHello;
+  private boolean hasAcceptedHello;
   private boolean isClosed;
 
   private record Frame(ByteBuffer bytes, ByteBuffer plainBytes, List<Message> messages) {}
@@ -66,6 +67,10 @@ final class LinkEnd implements Link {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  boolean isEstablished() {
+    return hasAcceptedHello && remote.hasAcceptedHello && !isClosed && !remote.isClosed;
   }
 
   /**
@@ -126,6 +131,7 @@ final class LinkEnd implements Link {
     byte[] plainFrame = decompressor.decompressFrame(frame);
     List<Message> messages = MessageCodec.decodeFrame(plainFrame);
     for (Message message : messages) {
+      hasAcceptedHello |= message instanceof Message.Progress;
       if (message instanceof Message.SegmentData data) {
         environment.history().checkNoEcho(collectIds(data.segment()), receivedIds);
       } else if (message instanceof Message.Chunk chunk

@@ -11,6 +11,7 @@ import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 
 /**
  * The tree as each office knows it. A move is a replicated change that the head office makes, so
@@ -47,6 +48,15 @@ final class Membership {
 
   List<OfficeMove> readMoves(Disk disk) {
     return List.copyOf(Maps.filterKeys(moves, disk.visibleIds::contains).values());
+  }
+
+  List<Integer> readMovedOfficeIds(Disk disk, VersionVector acknowledged) {
+    return Maps.filterKeys(moves, id -> disk.visibleIds.contains(id) && !acknowledged.contains(id))
+        .values()
+        .stream()
+        .map(OfficeMove::officeId)
+        .distinct()
+        .toList();
   }
 
   /** Returns false if {@code head} cannot write the office's row now. */

@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 
 /** The running agents and the links between them. */
 final class Network {
@@ -52,9 +55,41 @@ final class Network {
 
   Agent startAgent(Server server, ContinuityProof continuity) throws SQLException {
     closeLinks(server.getOfficeId());
-    Agent agent = new Agent(server, continuity);
+    Agent agent =
+        new Agent(
+            server,
+            continuity,
+            (officeId, channel, candidates, timeout) ->
+                requestSamples(server.getOfficeId(), officeId, channel, candidates));
     agents.put(server.getOfficeId(), agent);
     return agent;
+  }
+
+  /** Returns whether each link on the path to {@code toId} has completed its handshake. */
+  boolean isReachable(int fromId, int toId) {
+    int officeId = fromId;
+    for (int hopCount = 0; hopCount < agents.size() && officeId != toId; hopCount++) {
+      int nextId = getAgent(officeId).getTopology().getNextHopId(officeId, toId);
+      if (getLinkEnds(officeId).stream()
+          .noneMatch(end -> end.getPeerId() == nextId && end.isEstablished())) {
+        return false;
+      }
+      officeId = nextId;
+    }
+    return officeId == toId;
+  }
+
+  /** Stands in for RPC. The answer takes no time, because the caller would block for it. */
+  private CompletableFuture<List<Sample>> requestSamples(
+      int fromId, int toId, int channel, VersionVector candidates) {
+    try {
+      return CompletableFuture.completedFuture(
+          isReachable(fromId, toId)
+              ? getAgent(toId).historyGuard.findSamples(channel, candidates)
+              : null);
+    } catch (SQLException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /** Closes both ends of each link of {@code officeId}, and drops the frames in transit. */

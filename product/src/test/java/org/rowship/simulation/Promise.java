@@ -16,6 +16,11 @@ enum Promise {
   CONVERGENCE,
   /** The highest head is in the table, each other one is logged, and no ancestor is reported. */
   CONFLICT_DETECTION,
+  /**
+   * No staged row repeats a loser. None becomes a conflict, unless its office has no
+   * acknowledgement of it, or was restored to before one.
+   */
+  NO_FALSE_CONFLICT,
   /** A reported loser stays in the conflict log. */
   LOSER_RETENTION,
   /** What a parent reports as applied is in its tables after a crash. */

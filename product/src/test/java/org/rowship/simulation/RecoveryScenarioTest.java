@@ -77,6 +77,18 @@ final class RecoveryScenarioTest {
     assertSuspendedUntilApplied();
   }
 
+  @Test
+  void storedSnapshotWithoutChunksIsReplaced() throws Exception {
+    network.startIncarnation(DEPOT_ID, new Disk(), new ContinuityProof());
+    runRounds(Set.of(HEAD_ID));
+    assertThat(getHead().server.getDisk().snapshotHeaders).containsKey(DEPOT_ID);
+    getHead().server.database.commitAsynchronously(disk -> disk.chunks.clear());
+
+    network.startIncarnation(DEPOT_ID, new Disk(), new ContinuityProof());
+    runRounds(Set.of(HEAD_ID, DEPOT_ID));
+    assertThat(network.getAgent(DEPOT_ID).server.getDisk().rows).hasSize(1);
+  }
+
   private void assertSuspendedUntilApplied() throws Exception {
     assertThat(getHead().server.getDisk().rows).isEmpty();
     assertThat(getHead().suspension.isSuspended()).isTrue();

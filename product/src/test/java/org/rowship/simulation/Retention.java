@@ -1,41 +1,63 @@
 package org.rowship.simulation;
 
+import com.google.common.collect.Maps;
+import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import org.rowship.coordination.recovery.OwnHistory;
+import org.rowship.coordination.recovery.SampleArchive;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.topology.Office;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.snapshot.TransferContext;
 import org.rowship.storage.log.LogEntry;
 
 /** Models the deletion of segments. */
-record Retention(Server server, TransferContext context) {
+record Retention(Server server, TransferContext context, FakeHistoryStore historyStore) {
   /** Stores the marks, and deletes the applied segments that each of {@code peerIds} has. */
-  void deleteSegments(List<Integer> peerIds) {
+  void deleteSegments(List<Integer> peerIds) throws SQLException {
     storeMarks();
     List<Integer> readerIds = new ArrayList<>(peerIds);
     readerIds.add(context.officeId());
-    for (LogEntry entry : List.copyOf(server.getDisk().entries.values())) {
-      int channel = entry.segment().getChannel();
-      if (readerIds.stream()
-          .allMatch(
-              id ->
-                  context.marks().get(id).getPosition(channel).position()
-                      >= entry.end().position())) {
-        deleteEntry(entry, entry.end().equals(context.log().getChannelEnds().get(channel)));
-      }
+    for (int channel : new TreeSet<>(context.log().getChannelEnds().keySet())) {
+      deleteEntries(channel, Collections.min(getPositions(readerIds, channel)));
     }
   }
 
-  void storeMarks() {
-    Map<Integer, Mark> marks = new TreeMap<>();
-    for (Office office : context.topology().get().offices()) {
-      marks.put(office.id(), Mark.decode(context.marks().get(office.id()).encode()));
+  private void deleteEntries(int channel, long endPosition) throws SQLException {
+    List<LogEntry> entries =
+        server.getDisk().entries.headMap(endPosition, true).values().stream()
+            .filter(entry -> entry.segment().getChannel() == channel)
+            .toList();
+    List<Long> peerPositions =
+        getPositions(context.topology().get().getNeighborIds(context.officeId()), channel);
+    new SampleArchive(context.officeId(), context.log().getStore())
+        .archiveSamples(historyStore, channel, endPosition, peerPositions);
+    boolean isUnacknowledged =
+        channel == context.officeId()
+            && peerPositions.stream().anyMatch(position -> position < endPosition);
+    for (LogEntry entry : entries) {
+      if (isUnacknowledged) {
+        historyStore.addOwnChanges(OwnHistory.DISCARDED, entry.segment().getVersionVector());
+      }
+      deleteEntry(entry, entry.end().equals(context.log().getChannelEnds().get(channel)));
     }
+  }
+
+  private List<Long> getPositions(List<Integer> readerIds, int channel) {
+    return readerIds.stream()
+        .map(id -> context.marks().get(id).getPosition(channel).position())
+        .toList();
+  }
+
+  void storeMarks() {
+    Map<Integer, Mark> marks =
+        Map.copyOf(
+            Maps.transformValues(context.marks().copyMarks(), mark -> Mark.decode(mark.encode())));
     server.database.commitAsynchronously(disk -> disk.marks.putAll(marks));
   }
 

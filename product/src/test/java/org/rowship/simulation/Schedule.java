@@ -13,7 +13,9 @@ enum Schedule {
    * Like {@link #WHOLE_ROUNDS}, but users edit only the row that has a merge function. A later
    * merge hides a wrong total, so the network heals and is checked often.
    */
-  MERGES(10, 50);
+  MERGES(10, 50),
+  /** Like {@link #WHOLE_ROUNDS}, with many moves and deleted segments, and no lost write. */
+  MOVES(1, 300);
 
   /** Each phase has {@link #stepCount} random steps, and then heals. */
   final int phaseCount;

@@ -16,6 +16,8 @@ import org.rowship.core.version.VersionVector;
 final class Simulation {
 
   private static final int BLOCKED_ROUND_COUNT = 12;
+  private static final int LEAF_MOVE_COUNT = 4;
+  private static final int ROUNDS_PER_LEAF_MOVE = 10;
   private static final int MAX_HEALING_ROUND_COUNT = 300;
   private static final long HEALING_ROUND_MILLIS = 500;
 
@@ -53,10 +55,7 @@ final class Simulation {
 
   Trace run() throws Exception {
     try {
-      for (int id = Membership.HEAD_ID; id <= officeCount; id++) {
-        network.startIncarnation(
-            id, id == Membership.HEAD_ID ? createSeededDisk() : new Disk(), new ContinuityProof());
-      }
+      startOffices();
       if (!environment.isOneIn(4)) {
         healNetwork();
       }
@@ -79,8 +78,42 @@ final class Simulation {
       }
       return environment.trace();
     } finally {
-      network.getAgents().forEach(agent -> network.closeLinks(agent.getOfficeId()));
+      closeLinks();
     }
+  }
+
+  /** Moves the last office, which is a leaf, under traffic and without any failure. */
+  Trace runLeafMoves() throws Exception {
+    try {
+      startOffices();
+      healNetwork();
+      environment.trace().events.clear();
+      for (int round = 1; round <= LEAF_MOVE_COUNT * ROUNDS_PER_LEAF_MOVE; round++) {
+        environment.ticker().advanceMillis(HEALING_ROUND_MILLIS);
+        for (Agent agent : network.getAgents()) {
+          writeShipment(agent);
+          runRound(agent);
+        }
+        if (round % ROUNDS_PER_LEAF_MOVE == 0) {
+          failures.moveOffice(officeCount);
+        }
+      }
+      checkHealedNetwork(healNetwork());
+      return environment.trace();
+    } finally {
+      closeLinks();
+    }
+  }
+
+  private void startOffices() throws SQLException {
+    for (int id = Membership.HEAD_ID; id <= officeCount; id++) {
+      network.startIncarnation(
+          id, id == Membership.HEAD_ID ? createSeededDisk() : new Disk(), new ContinuityProof());
+    }
+  }
+
+  private void closeLinks() {
+    network.getAgents().forEach(agent -> network.closeLinks(agent.getOfficeId()));
   }
 
   /** Some networks start with so many closed incarnations that hellos omit them. */
@@ -104,7 +137,9 @@ final class Simulation {
 
   private void runStep(Agent agent) throws Exception {
     Agent head = network.getAgent(Membership.HEAD_ID);
-    if (environment.isOneIn(failureInterval)) {
+    if (schedule == Schedule.MOVES && environment.isOneIn(3)) {
+      failures.injectLosslessFailure(agent);
+    } else if (schedule != Schedule.MOVES && environment.isOneIn(failureInterval)) {
       failures.injectFailure(schedule == Schedule.MERGES && !environment.isOneIn(3) ? head : agent);
     } else if (schedule == Schedule.SINGLE_TASKS) {
       runTask(agent);
@@ -161,11 +196,12 @@ final class Simulation {
     }
   }
 
-  private void runPeriodicJob(Agent agent) throws SQLException {
-    switch (random.nextInt(4)) {
+  private void runPeriodicJob(Agent agent) throws Exception {
+    switch (random.nextInt(5)) {
       case 0 -> agent.capture.closeGaps();
       case 1 -> agent.flushLog();
       case 2 -> agent.retention.storeMarks();
+      case 3 -> new AntiEntropy(agent, network).runComparisons();
       default -> agent.deleteFinishedSnapshots();
     }
   }
@@ -210,6 +246,7 @@ final class Simulation {
     }
     isActive |= agent.advanceSnapshots();
     agent.deleteFinishedSnapshots();
+    isActive |= new AntiEntropy(agent, network).runComparisons();
     agent.flushLog();
     updateSuspension(agent);
     for (LinkEnd end : network.getLinkEnds(agent.getOfficeId())) {

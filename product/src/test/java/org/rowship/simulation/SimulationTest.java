@@ -17,16 +17,25 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("rowship.simulation.seed", 0);
-  private static final int RUN_COUNT = Integer.getInteger("rowship.simulation.runs", 600);
+  private static final int RUN_COUNT = Integer.getInteger("rowship.simulation.runs", 800);
   private static final int MAX_SEARCH_RUN_COUNT = 5000;
-  private static final Set<Promise> MERGE_PROMISES =
-      Set.of(Promise.MERGE_TERMINATION, Promise.MERGE_RETENTION, Promise.MERGE_RESULT);
 
   @Test
   void allPromisesHold() {
     LongStream.range(FIRST_SEED, FIRST_SEED + RUN_COUNT)
         .parallel()
         .forEach(SimulationTest::runSeed);
+  }
+
+  /** Each further handshake would delay the moved office's edits. */
+  @Test
+  void moveRepeatsNoHandshake() throws Exception {
+    for (long seed = 0; seed < 20; seed++) {
+      assertThat(new Simulation(seed, EnumSet.allOf(Promise.class), null).runLeafMoves().events)
+          .as("the events of seed %s", seed)
+          .contains(Trace.Event.OFFICE_MOVED)
+          .doesNotContain(Trace.Event.HANDSHAKE_REPEATED);
+    }
   }
 
   @Test
@@ -53,9 +62,7 @@ class SimulationTest {
     assertThat(
             LongStream.range(0, MAX_SEARCH_RUN_COUNT)
                 .filter(
-                    seed ->
-                        !MERGE_PROMISES.contains(fault.brokenPromise)
-                            || Schedule.selectBySeed(seed) == Schedule.MERGES)
+                    seed -> fault.schedule == null || fault.schedule == Schedule.selectBySeed(seed))
                 .anyMatch(seed -> isFaultCaught(seed, fault)))
         .as("%s breaks %s", fault, fault.brokenPromise)
         .isTrue();

@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.rowship.coordination.recovery.HistoryStore;
+import org.rowship.coordination.recovery.OwnHistory;
 import org.rowship.coordination.token.ResumptionStore;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.token.ResumptionState;
 import org.rowship.core.version.ChangeId;
@@ -35,6 +38,7 @@ abstract class StorageContract {
   LogAppender appender;
   SnapshotStore snapshots;
   ResumptionStore resumption;
+  HistoryStore history;
 
   abstract VersionVector readApplied() throws Exception;
 
@@ -192,6 +196,55 @@ abstract class StorageContract {
     assertThat(isRowVisible(transactionId)).isTrue();
     assertThat(isDecoded(transactionId)).isTrue();
     assertThat(appender.readMvccSnapshot().hasEnded(transactionId)).isTrue();
+  }
+
+  @Test
+  void positionsAreReadByChannelNewestFirst() throws Exception {
+    appender.insertEntries(
+        List.of(createEntry(2, 10), createEntry(3, 20), createEntry(2, 30), createEntry(2, 40)),
+        VersionVector.EMPTY);
+
+    assertThat(history.readPositions(2, Long.MAX_VALUE, 2)).containsExactly(40L, 30L);
+    assertThat(history.readPositions(2, 40, UNLIMITED)).containsExactly(30L, 10L);
+  }
+
+  @Test
+  void archiveKeepsTheFirstSampleOfEachPosition() throws Exception {
+    for (long position : List.of(30L, -1L, 10L, 20L)) {
+      history.insertSample(position, createSample(PEER_ID, position));
+    }
+    history.insertSample(30, createSample(PEER_ID, 99));
+    history.insertSample(10, createSample(OFFICE_ID, 10));
+    history.deleteSamples(PEER_ID, 10, 20);
+
+    assertThat(history.readArchive(PEER_ID))
+        .containsExactly(
+            Map.entry(-1L, createSample(PEER_ID, -1)), Map.entry(30L, createSample(PEER_ID, 30)));
+    assertThat(history.readArchive(OFFICE_ID)).containsOnlyKeys(10L);
+  }
+
+  @Test
+  void requestIsStagedOnceAndOwnChangesAccumulate() throws Exception {
+    VersionVector first = createEntry(OFFICE_ID, 10).segment().getVersionVector();
+    VersionVector second = createEntry(OFFICE_ID, 20).segment().getVersionVector();
+    history.addOwnChanges(OwnHistory.DISCARDED, first);
+    history.addOwnChanges(OwnHistory.DISCARDED, second);
+    assertThat(history.readOwnChanges(OwnHistory.DISCARDED)).isEqualTo(first.union(second));
+    assertThat(history.readOwnChanges(OwnHistory.CHECKED)).isEqualTo(VersionVector.EMPTY);
+
+    history.insertRequest(PEER_ID, first, /* needsStaging= */ true);
+    long requestId = history.readRequests(PEER_ID).get(0).id();
+    history.stageRows(requestId, first);
+    assertThat(history.readRequests(PEER_ID))
+        .containsExactly(new HistoryStore.Request(requestId, first, false));
+    assertThat(history.readRequests(PEER_ID + 1)).isEmpty();
+
+    history.deleteRequest(requestId);
+    assertThat(history.readRequests(PEER_ID)).isEmpty();
+  }
+
+  private static Sample createSample(int channel, long editedAtMicros) {
+    return new Sample(new ChangeId(createEntry(channel, 1).segment().origin(), 5), editedAtMicros);
   }
 
   private List<Long> readPositions(long afterPosition, int maxCount, int maxBytes)

@@ -18,6 +18,7 @@ final class Trace {
     FIRST_COPY_RELAYED,
     PAYLOAD_RESUMED,
     OFFICE_MOVED,
+    HANDSHAKE_REPEATED,
     LOSER_MERGED
   }
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.coordination.recovery.RpcSampleClient;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
@@ -55,6 +56,7 @@ final class Engine implements Replication {
   private final ApplyWiring apply;
   final SnapshotWiring snapshots;
   final HistoryGuard historyGuard;
+  final RpcSampleClient sampleClient = new RpcSampleClient();
   private final TokenWiring tokens;
   private final SegmentWriter segmentWriter;
   private final LocalOffice local;
@@ -76,7 +78,7 @@ final class Engine implements Replication {
     segmentWriter =
         new SegmentWriter(
             office.officeId, office.log, office.writer, office.pool, unlogged, apply.constraints);
-    historyGuard = EntropyWiring.createHistoryGuard(office, this);
+    historyGuard = EntropyWiring.createHistoryGuard(office, this, sampleClient);
     local =
         new LocalOffice(
             office.origin,

@@ -5,7 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.rowship.coordination.recovery.CloneGuard;
+import org.rowship.coordination.recovery.HistoryContext;
 import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.coordination.recovery.PostgresHistoryStore;
+import org.rowship.coordination.recovery.SampleClient;
 import org.rowship.operations.antientropy.AntiEntropy;
 import org.rowship.operations.comparison.ComparisonService;
 import org.rowship.platform.admin.AdminServer;
@@ -17,8 +20,16 @@ final class EntropyWiring {
 
   private EntropyWiring() {}
 
-  static HistoryGuard createHistoryGuard(OfficeContext office, Replication replication) {
-    return new HistoryGuard(office.origin, office.log, office.marks, office.pool, replication);
+  static HistoryGuard createHistoryGuard(
+      OfficeContext office, Replication replication, SampleClient client) {
+    return new HistoryGuard(
+        new HistoryContext(
+            replication,
+            office.log,
+            office.marks,
+            PostgresHistoryStore.createPool(office.pool),
+            client),
+        replication::captureCommitted);
   }
 
   static CloneGuard startCloneGuard(OfficeContext office, Rpc rpc)
@@ -38,7 +49,7 @@ final class EntropyWiring {
   }
 
   static void start(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
-    engine.historyGuard.startSampleExchange(rpc);
+    engine.sampleClient.start(rpc, engine.historyGuard);
     new ComparisonService(
             office.database,
             office.pool,

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.rowship.coordination.membership.RetirementRepair;
+import org.rowship.coordination.recovery.PostgresHistoryStore;
 import org.rowship.coordination.recovery.SampleArchive;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
@@ -87,7 +88,8 @@ final class LogWiring {
             office.officeId,
             office.log,
             office.marks,
-            new SampleArchive(office.officeId, office.log.getStore()));
+            PostgresHistoryStore.createRetentionListener(
+                new SampleArchive(office.officeId, office.log.getStore())));
     office.scheduler.schedule(
         "retention",
         RETENTION_INTERVAL,

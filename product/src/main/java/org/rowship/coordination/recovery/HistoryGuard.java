@@ -1,15 +1,15 @@
 package org.rowship.coordination.recovery;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History;
@@ -17,16 +17,11 @@ import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.ConnectionPool;
-import org.rowship.platform.database.Sql;
-import org.rowship.platform.routing.Rpc;
-import org.rowship.replication.progress.Replication;
+import org.rowship.replication.progress.OfficeProgress;
 import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
-import org.rowship.replication.snapshot.OutgoingSnapshots;
 import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;
-import org.rowship.storage.store.ComparisonRequests;
 
 /**
  * Compares histories when a link opens, before anything is shipped. It halts an office that went
@@ -34,40 +29,42 @@ import org.rowship.storage.store.ComparisonRequests;
  * UnprovenHistory}.
  */
 public final class HistoryGuard implements HistoryCheck {
+  private final HistoryContext context;
+  private final OfficeProgress office;
   private final long origin;
   private final int officeId;
   private final SegmentLog log;
   private final Marks marks;
-  private final ConnectionPool pool;
+  private final HistoryStore.Pool stores;
+  private final Supplier<Future<?>> capture;
   private final SampleSelector samples;
-  private final Replication replication;
-
-  /** What each rebuilt neighbor had acknowledged before its empty hello reset its mark. */
-  private final Map<Integer, VersionVector> formerMarks = new ConcurrentHashMap<>();
 
   private final PendingSamples pendingSamples;
 
-  public HistoryGuard(
-      long origin, SegmentLog log, Marks marks, ConnectionPool pool, Replication replication) {
-    this.origin = origin;
-    officeId = ChangeId.getOfficeId(origin);
-    this.log = log;
-    this.marks = marks;
-    this.pool = pool;
-    samples = new SampleSelector(replication, log, pool);
-    this.replication = replication;
+  /** The result of {@code capture} completes once the log has each earlier local commit. */
+  public HistoryGuard(HistoryContext context, Supplier<Future<?>> capture) {
+    this.context = context;
+    this.capture = capture;
+    office = context.office();
+    origin = office.getOrigin();
+    officeId = office.getOfficeId();
+    log = context.log();
+    marks = context.marks();
+    stores = context.stores();
+    samples = new SampleSelector(context);
     pendingSamples = new PendingSamples(log);
   }
 
-  /** Lets this office and the others ask each other for samples. */
-  public void startSampleExchange(Rpc rpc) {
-    samples.startExchange(rpc);
+  /** Answers another office's request for samples of {@code candidates} in {@code channel}. */
+  public List<History.Sample> findSamples(int channel, VersionVector candidates)
+      throws SQLException {
+    return samples.findLoggedSamples(channel, candidates);
   }
 
   /** Must succeed before the rows that were staged for {@code peerId} are published. */
   public void deleteProvenRows(int peerId) throws IOException, SQLException, InterruptedException {
     try {
-      new StagedRowProof(replication, pool, samples).deleteProvenRows(peerId);
+      new StagedRowProof(context, samples).deleteProvenRows(peerId);
     } catch (ExecutionException e) {
       throw new IOException(e);
     }
@@ -76,7 +73,7 @@ public final class HistoryGuard implements HistoryCheck {
   @Override
   public void captureEarlierOrigins() throws InterruptedException, ExecutionException {
     if (log.getLogged().getCounters(origin).isEmpty()) {
-      replication.captureCommitted().get();
+      capture.get().get();
     }
   }
 
@@ -84,11 +81,11 @@ public final class HistoryGuard implements HistoryCheck {
   public History readHistory(int peerId) throws SQLException {
     List<History.Sample> selected = samples.selectSamples(peerId);
     // An office without rows gets no segments, and its first copy repeats the handshake.
-    if (replication.hasRows()) {
+    if (office.hasRows()) {
       selected.addAll(pendingSamples.listSamples(peerId));
     }
     VersionVector requested =
-        pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges());
+        stores.call(store -> new UnprovenHistory(store, peerId).readChanges());
     selected.addAll(History.encodeContradictedChanges(filterRelayedChanges(requested, peerId)));
     requested
         .filterOffice(officeId)
@@ -97,15 +94,12 @@ public final class HistoryGuard implements HistoryCheck {
                 selected.add(
                     new History.Sample(
                         new ChangeId(unproven, counters.getMax()), History.Sample.CLOSED_GAP)));
-    return new History(selected, readMovedOfficeIds(marks.get(peerId)));
+    return new History(selected, readUnacknowledgedMoves(peerId));
   }
 
   @Override
   public void checkHello(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException {
-    if (!hello.hasRows()) {
-      formerMarks.merge(peerId, mark.versionVector().filterOffice(officeId), VersionVector::union);
-    }
     VersionVector claimed = hello.logged().filterOffice(officeId);
     pendingSamples.recordHello(peerId, hello);
     List<History.Sample> forwarded = PendingSamples.findForwardedSamples(hello, officeId);
@@ -113,18 +107,14 @@ public final class HistoryGuard implements HistoryCheck {
         claimed.union(HistorySamples.collectIds(forwarded)).filterOrigin(origin);
     if (!log.getLogged().containsAll(running)) {
       // A snapshot transfer includes rows that are not captured yet.
-      replication.captureCommitted().get();
+      capture.get().get();
     }
     HistoryProof proof =
         new HistoryProof(
-            officeId,
-            log,
-            claimed,
-            pool.call(
-                connection -> ComparisonRequests.findHiddenChanges(connection, peerId, claimed)));
+            officeId, log, claimed, stores.call(store -> store.findHiddenChanges(peerId, claimed)));
     proof.checkSamples(
         hello.history().samples().stream().filter(sample -> !forwarded.contains(sample)).toList(),
-        pool.call(connection -> SampleArchive.readSamples(connection, officeId)),
+        context.readArchivedSamples(officeId),
         mark);
     if (!log.getLogged().containsAll(running)
         || proof.isContradicted()
@@ -142,21 +132,18 @@ public final class HistoryGuard implements HistoryCheck {
           "office %d has other changes under IDs that this office relays; reconnecting to keep both"
               .formatted(peerId));
     }
-    Set<Integer> movedIds = new HashSet<>(readMovedOfficeIds(mark));
+    Set<Integer> movedIds = new HashSet<>(readUnacknowledgedMoves(peerId));
     movedIds.addAll(hello.history().movedOfficeIds());
     boolean isNewLink = movedIds.contains(peerId) || movedIds.contains(officeId);
     samples.prepareOlderSamples(peerId, hello, isNewLink ? mark.versionVector() : log.getLogged());
-    if (replication.hasRows()
-        && pendingSamples.requestOlderSamples(peerId, hello, samples.getRemoteSamples())) {
+    if (office.hasRows()
+        && pendingSamples.requestOlderSamples(peerId, hello, new RemoteSamples(context))) {
       throw new LinkException(
           "office %d may have gone back in time; reconnecting to compare its changes with another neighbor's"
               .formatted(peerId));
     }
     VersionVector delivered = readDeliveredChanges(peerId, !movedIds.isEmpty());
-    if (pool.call(
-        connection ->
-            recordUnprovenChanges(
-                new UnprovenHistory(connection, peerId), claimed, delivered, proof))) {
+    if (commitUnprovenChanges(peerId, claimed, delivered, proof)) {
       throw new LinkException(
           "office "
               + peerId
@@ -168,10 +155,8 @@ public final class HistoryGuard implements HistoryCheck {
   public void checkFirstCopy(int peerId, VersionVector received) {
     // A child that has taken its first copy from below may have a rolled-back office's second
     // history.
-    if (!formerMarks
-            .getOrDefault(peerId, VersionVector.EMPTY)
-            .containsAll(received.filterOffice(officeId))
-        || (replication.getTopology().getParentId(peerId) == officeId
+    if (!marks.getAcknowledged(peerId).containsAll(received.filterOffice(officeId))
+        || (office.getTopology().getParentId(peerId) == officeId
             && !received.filterOffices(id -> id != peerId).isEmpty())) {
       throw new LinkException(
           "office %d has got this office's changes with its first copy; reconnecting to compare them"
@@ -196,7 +181,7 @@ public final class HistoryGuard implements HistoryCheck {
             .subtract(log.getLogStart())
             .subtract(mark.versionVector());
     List<History.Sample> own =
-        new RelayedHistory(log, pool, samples)
+        new RelayedHistory(context)
             .readLoggedSamples(officeId, ids, mark).stream()
                 .filter(History.Sample::hasEditTime)
                 .toList();
@@ -207,7 +192,7 @@ public final class HistoryGuard implements HistoryCheck {
    * Returns those {@code changes} that reach {@code peerId} from other offices through this one.
    */
   private VersionVector filterRelayedChanges(VersionVector changes, int peerId) {
-    Set<Integer> peerSideIds = replication.getOfficeIdsBehind(peerId);
+    Set<Integer> peerSideIds = office.getOfficeIdsBehind(peerId);
     return changes.filterOffices(id -> id != officeId && !peerSideIds.contains(id));
   }
 
@@ -218,70 +203,57 @@ public final class HistoryGuard implements HistoryCheck {
         filterRelayedChanges(hello.logged().subtract(mark.versionVector()), peerId)
             .intersect(log.getLogged());
     VersionVector found =
-        new RelayedHistory(log, pool, samples)
+        new RelayedHistory(context)
             .findContradictedChanges(shared, hello.history().samples(), mark);
     VersionVector contradicted =
         found.union(hello.history().getContradictedChanges().intersect(log.getLogged()));
     return !contradicted.isEmpty()
-        && pool.call(
-            connection -> {
-              connection.setAutoCommit(false);
-              UnprovenHistory history = new UnprovenHistory(connection, peerId);
+        && stores.callInTransaction(
+            store -> {
+              UnprovenHistory history = new UnprovenHistory(store, peerId);
               boolean isNew = !history.readChanges().containsAll(found);
               history.recordChanges(contradicted, /* needsStaging= */ true);
               history.stageRows(contradicted);
-              connection.commit();
-              connection.setAutoCommit(true);
               return isNew;
             });
   }
 
   /** Returns whether the peer has yet to learn that this office needs samples. */
-  private synchronized boolean recordUnprovenChanges(
+  private synchronized boolean commitUnprovenChanges(
+      int peerId, VersionVector claimed, VersionVector delivered, HistoryProof proof)
+      throws SQLException {
+    return stores.callInTransaction(
+        store ->
+            recordUnprovenChanges(new UnprovenHistory(store, peerId), claimed, delivered, proof));
+  }
+
+  private boolean recordUnprovenChanges(
       UnprovenHistory history, VersionVector claimed, VersionVector delivered, HistoryProof proof)
       throws SQLException {
-    Connection connection = history.connection();
-    connection.setAutoCommit(false);
+    HistoryStore store = history.store();
     VersionVector requested = history.readChanges();
     VersionVector unproven =
         proof
             .getWrittenChanges()
-            .union(OwnHistory.DISCARDED.readChanges(connection))
+            .union(store.readOwnChanges(OwnHistory.DISCARDED))
             .intersect(claimed)
             .subtract(delivered)
-            .subtract(OwnHistory.CHECKED.readChanges(connection))
+            .subtract(store.readOwnChanges(OwnHistory.CHECKED))
             .union(history.withdrawRequests(proof::hasMatchIn))
             .subtract(proof.getProvenChanges());
     VersionVector own = log.getLogged().filterOffice(officeId);
     // A retired office gets no snapshot that could replace its changes.
-    history.recordChanges(
-        unproven,
-        /* needsStaging= */ !Sql.queryBoolean(
-            connection, "SELECT is_called FROM rowship.retirement"));
+    history.recordChanges(unproven, /* needsStaging= */ !store.isRetired());
     if (!own.containsAll(claimed)) {
       // This peer has the history that went on, so the other neighbors can prove nothing more.
-      OwnHistory.CHECKED.addChanges(connection, claimed);
+      store.addOwnChanges(OwnHistory.CHECKED, claimed);
     }
     history.stageRows(claimed);
-    connection.commit();
-    connection.setAutoCommit(true);
     return !requested.containsAll(unproven);
   }
 
-  /** Returns the offices with a move that {@code mark} lacks. */
-  private List<Integer> readMovedOfficeIds(Mark mark) throws SQLException {
-    return pool
-        .call(
-            connection ->
-                Sql.query(
-                    connection,
-                    "SELECT _origin, _origin_counter, office_id FROM rowship.office_move WHERE new_parent_id <> 0",
-                    row -> Map.entry(new ChangeId(row.getLong(1), row.getLong(2)), row.getInt(3))))
-        .stream()
-        .filter(move -> !mark.versionVector().contains(move.getKey()))
-        .map(Map.Entry::getValue)
-        .distinct()
-        .toList();
+  private List<Integer> readUnacknowledgedMoves(int peerId) throws SQLException {
+    return stores.call(store -> store.readMovedOfficeIds(marks.getAcknowledged(peerId)));
   }
 
   /**
@@ -290,20 +262,22 @@ public final class HistoryGuard implements HistoryCheck {
    * peer's last acknowledgement.
    */
   private VersionVector readDeliveredChanges(int peerId, boolean hasMove) throws SQLException {
-    VersionVector.Builder delivered =
-        formerMarks.getOrDefault(peerId, VersionVector.EMPTY).toBuilder();
-    Map<Integer, SnapshotHeader> sentSnapshots =
-        pool.call(connection -> new OutgoingSnapshots(connection).readHeaders());
-    List<Integer> neighborIds = replication.getNeighborIds();
-    for (int readerId : Sets.union(marks.getReaderIds(), Set.of(peerId))) {
+    VersionVector.Builder delivered = new VersionVector.Builder();
+    Map<Integer, SnapshotHeader> sentSnapshots = stores.call(HistoryStore::readSentSnapshots);
+    List<Integer> neighborIds = office.getNeighborIds();
+    for (int readerId : Iterables.concat(marks.getReaderIds(), List.of(peerId))) {
       if (readerId != officeId
           && (readerId == peerId || hasMove || !neighborIds.contains(readerId))) {
-        delivered.add(marks.get(readerId).versionVector());
+        delivered.add(marks.getAcknowledged(readerId));
         SnapshotHeader sent = sentSnapshots.get(readerId);
         if (sent != null) {
           delivered.add(sent.covered());
         }
       }
+    }
+    if (hasMove) {
+      // The stored snapshot of a former neighbor is deleted.
+      delivered.add(office.getSnapshotVersionVector());
     }
     return delivered.build();
   }
@@ -312,7 +286,7 @@ public final class HistoryGuard implements HistoryCheck {
       throws SQLException {
     Halt.Fork fork = new Halt.Fork(officeId, mark.versionVector().filterOffice(officeId));
     Halt halt = new Halt(kind, message, origin, mark.versionVector(), peerId, fork);
-    pool.run(halt::write);
+    stores.run(store -> store.writeHalt(halt));
     throw halt.toException();
   }
 }

@@ -72,6 +72,10 @@ final class HistoryProof {
         !remaining.isEmpty() && (entry = cursor.peek()) != null;
         cursor.advance()) {
       Segment segment = entry.segment();
+      if (segment.isCoveredBy(log.getLogStart())) {
+        // The log keeps a deleted entry in memory, but not its chunks.
+        continue;
+      }
       VersionVector changes = segment.getVersionVector();
       remaining = remaining.subtract(changes);
       passed.add(changes);

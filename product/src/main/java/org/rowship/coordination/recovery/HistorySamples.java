@@ -2,16 +2,12 @@ package org.rowship.coordination.recovery;
 
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.Segment;
@@ -20,14 +16,10 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.CatalogReader;
-import org.rowship.storage.catalog.Table;
-import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.SegmentStore;
 
-/** Takes samples from segments and rows. */
+/** Takes samples from segments, and compares samples. */
 final class HistorySamples {
   private HistorySamples() {}
 
@@ -59,45 +51,6 @@ final class HistorySamples {
       }
     }
     return samples;
-  }
-
-  /**
-   * Returns, for each origin and range of counters, the last of {@code candidates} that is still a
-   * row, a tombstone or a loser. It scans all tables, so it is for changes whose segments are
-   * deleted.
-   */
-  static List<Sample> findStoredSamples(Connection connection, VersionVector candidates)
-      throws SQLException {
-    List<String> relations = new ArrayList<>(List.of("rowship.conflict_entry"));
-    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
-      relations.add(new TombstoneTable(table.schemaVersion()).getName());
-      relations.add(
-          "(SELECT _origin AS origin, _origin_counter AS counter, _edited_at AS edited_at FROM "
-              + table.name()
-              + ")");
-    }
-    String isCandidate =
-        candidates.asMap().entrySet().stream()
-            .map(
-                entry ->
-                    "origin = %s AND counter <@ '%s'::int8multirange"
-                        .formatted(entry.getKey(), entry.getValue()))
-            .collect(Collectors.joining(" OR "));
-    Map<Map.Entry<Long, Boolean>, Sample> samples = new HashMap<>();
-    for (String relation : relations) {
-      Sql.forEachRow(
-          connection,
-          "SELECT origin, max(ARRAY[counter, (extract(epoch FROM edited_at - '2000-01-01 UTC') * 1e6)::int8]), counter < %s FROM %s t WHERE %s GROUP BY 1, 3"
-              .formatted(CounterBlocks.FIRST_COUNTER, relation, isCandidate),
-          row -> {
-            Long[] last = (Long[]) row.getArray(2).getArray();
-            samples.merge(
-                Map.entry(row.getLong(1), row.getBoolean(3)),
-                new Sample(new ChangeId(row.getLong(1), last[0]), last[1]),
-                BinaryOperator.maxBy(Comparator.comparing(Sample::id)));
-          });
-    }
-    return List.copyOf(samples.values());
   }
 
   static VersionVector collectIds(Collection<Sample> samples) {

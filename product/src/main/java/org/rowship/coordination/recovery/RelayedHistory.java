@@ -8,7 +8,6 @@ import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.ConnectionPool;
 import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentLog;
@@ -18,7 +17,7 @@ import org.rowship.storage.log.SegmentLog;
  * restore or a move, this office can have accepted the second history of a rolled-back office, of
  * which the neighbor has the first.
  */
-record RelayedHistory(SegmentLog log, ConnectionPool pool, SampleSelector selector) {
+record RelayedHistory(HistoryContext context) {
   /**
    * Returns the part of {@code shared} whose origins have another change here under a sample's ID.
    *
@@ -30,27 +29,37 @@ record RelayedHistory(SegmentLog log, ConnectionPool pool, SampleSelector select
     List<Sample> samples =
         peerSamples.stream().filter(sample -> shared.contains(sample.id())).toList();
     VersionVector ids = HistorySamples.collectIds(samples);
-    VersionVector unlogged = ids.intersect(log.getLogStart());
+    VersionVector unlogged = ids.intersect(context.log().getLogStart());
     List<Sample> localSamples = new ArrayList<>();
     for (int channel : ids.countByOffice().keySet()) {
       localSamples.addAll(
           readLoggedSamples(channel, ids.filterOffice(channel).subtract(unlogged), mark));
-      localSamples.addAll(pool.call(connection -> SampleArchive.readSamples(connection, channel)));
+      localSamples.addAll(context.readArchivedSamples(channel));
     }
     if (!unlogged.isEmpty()) {
-      localSamples.addAll(selector.getRemoteSamples().requestSenderSamples(unlogged));
+      localSamples.addAll(new RemoteSamples(context).requestSenderSamples(unlogged));
       // Segments that retention has deleted during an ordinary outage are not worth a scan.
-      if (pool.call(SampleArchive::readSnapshotIds).stream().anyMatch(shared::contains)) {
-        localSamples.addAll(
-            pool.call(connection -> HistorySamples.findStoredSamples(connection, unlogged)));
+      if (hasSnapshotSample(shared)) {
+        localSamples.addAll(context.stores().call(store -> store.findStoredSamples(unlogged)));
       }
     }
     return shared.filterOrigins(
         HistorySamples.findContradictedOrigins(samples, localSamples)::contains);
   }
 
+  private boolean hasSnapshotSample(VersionVector changes) throws SQLException {
+    for (int channel : changes.countByOffice().keySet()) {
+      if (context.stores().call(store -> store.readArchive(channel)).headMap(0L).values().stream()
+          .anyMatch(sample -> changes.contains(sample.id()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   List<Sample> readLoggedSamples(int channel, VersionVector ids, Mark mark) throws SQLException {
     List<Sample> samples = new ArrayList<>();
+    SegmentLog log = context.log();
     VersionVector remaining = ids;
     ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
     for (LogEntry entry; !remaining.isEmpty() && (entry = cursor.peek()) != null; ) {

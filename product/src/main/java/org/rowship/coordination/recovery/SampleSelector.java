@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
@@ -19,10 +18,6 @@ import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.ConnectionPool;
-import org.rowship.platform.database.Sql;
-import org.rowship.platform.routing.Rpc;
-import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.storage.log.SegmentLog;
 
@@ -43,23 +38,12 @@ final class SampleSelector {
   /** Has the last two for each peer, because two copies of it can connect in turn. */
   private final Map<Integer, List<OlderSamples>> olderSamples = new ConcurrentHashMap<>();
 
-  private final Replication replication;
+  private final HistoryContext context;
   private final SegmentLog log;
-  private final ConnectionPool pool;
-  private final CompletableFuture<RemoteSamples> remote = new CompletableFuture<>();
 
-  SampleSelector(Replication replication, SegmentLog log, ConnectionPool pool) {
-    this.replication = replication;
-    this.log = log;
-    this.pool = pool;
-  }
-
-  void startExchange(Rpc rpc) {
-    remote.complete(new RemoteSamples(replication, rpc, this::findLoggedSamples));
-  }
-
-  RemoteSamples getRemoteSamples() throws InterruptedException, ExecutionException {
-    return remote.get();
+  SampleSelector(HistoryContext context) {
+    this.context = context;
+    log = context.log();
   }
 
   List<History.Sample> findLoggedSamples(VersionVector candidates) throws SQLException {
@@ -70,10 +54,10 @@ final class SampleSelector {
     return samples;
   }
 
-  private List<History.Sample> findLoggedSamples(int channel, VersionVector candidates)
+  List<History.Sample> findLoggedSamples(int channel, VersionVector candidates)
       throws SQLException {
     List<History.Sample> samples = findSamples(channel, candidates);
-    pool.call(connection -> SampleArchive.readSamples(connection, channel)).stream()
+    context.readArchivedSamples(channel).stream()
         .filter(sample -> candidates.contains(sample.id()))
         .forEach(samples::add);
     return samples;
@@ -81,7 +65,7 @@ final class SampleSelector {
 
   List<History.Sample> selectSamples(int peerId) throws SQLException {
     List<History.Sample> samples = selectNewestSamples(peerId, SAMPLE_COUNT);
-    for (int channel : replication.getOfficeIdsBehind(peerId)) {
+    for (int channel : context.office().getOfficeIdsBehind(peerId)) {
       if (channel != peerId) {
         selectNewestSamples(channel, RELAYED_SAMPLE_COUNT).stream()
             .sorted(Comparator.comparingLong(History.Sample::editedAtMicros).reversed())
@@ -102,7 +86,7 @@ final class SampleSelector {
       }
     }
     if (samples.size() < segmentCount) {
-      samples.addAll(pool.call(connection -> SampleArchive.readSamples(connection, channel)));
+      samples.addAll(context.readArchivedSamples(channel));
     }
     return samples;
   }
@@ -119,7 +103,7 @@ final class SampleSelector {
   void prepareOlderSamples(int peerId, Message.Hello hello, VersionVector expected)
       throws SQLException, InterruptedException, ExecutionException {
     VersionVector known =
-        log.getLogged().filterOffices(replication.getOfficeIdsBehind(peerId)::contains);
+        log.getLogged().filterOffices(context.office().getOfficeIdsBehind(peerId)::contains);
     VersionVector lost =
         known.intersect(expected).union(known.filterOffice(peerId)).subtract(hello.logged());
     Set<Long> origins = new HashSet<>(lost.asMap().keySet());
@@ -150,11 +134,9 @@ final class SampleSelector {
                             .subtract(CounterBlocks.BLOCK_COUNTERS)
                             .getMax())));
     if (!unsampled.isEmpty()) {
+      samples.addAll(context.stores().call(store -> store.findStoredSamples(unsampled)));
       samples.addAll(
-          pool.call(connection -> HistorySamples.findStoredSamples(connection, unsampled)));
-      samples.addAll(
-          remote
-              .get()
+          new RemoteSamples(context)
               .requestSamples(peerId, unsampled.filterOffice(peerId).intersect(log.getLogStart())));
     }
     olderSamples.put(
@@ -197,14 +179,7 @@ final class SampleSelector {
   private List<Map.Entry<Long, Segment>> readSegments(int channel, long endPosition, int maxCount)
       throws SQLException {
     List<Long> positions =
-        pool.call(
-            connection ->
-                Sql.queryLongs(
-                    connection,
-                    "SELECT position FROM rowship.segment WHERE lane = ? AND position < ? ORDER BY position DESC LIMIT ?",
-                    channel,
-                    endPosition,
-                    maxCount));
+        context.stores().call(store -> store.readPositions(channel, endPosition, maxCount));
     if (positions.isEmpty()) {
       return List.of();
     }

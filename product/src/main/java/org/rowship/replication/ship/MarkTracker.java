@@ -45,7 +45,7 @@ final class MarkTracker {
     // mark. So only the peer's first acknowledgement adds to it.
     local
         .marks()
-        .set(peerId, resumePoint.withVersionVector(stated.intersect(mark.versionVector())));
+        .resetMark(peerId, resumePoint.withVersionVector(stated.intersect(mark.versionVector())));
     peer.acknowledged = resumePoint;
     return resumePoint;
   }

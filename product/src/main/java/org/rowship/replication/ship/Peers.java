@@ -56,6 +56,12 @@ public final class Peers implements LinkAcceptor {
     this.local = local;
     this.topology = topology;
     this.tasks = tasks;
+    for (int readerId : local.marks().getReaderIds()) {
+      if (readerId != officeId) {
+        sentCounters.addCounters(
+            local.marks().getAcknowledged(readerId).getCounters(local.origin()));
+      }
+    }
     router = new TreeRouter(officeId, topology, this::forwardMessage);
   }
 

@@ -78,7 +78,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
             context.applied().hasRows()
                 ? ExchangeSource.Kind.SNAPSHOT
                 : ExchangeSource.Kind.FIRST_COPY);
-    samples = new SnapshotSamples(source);
+    samples = new SnapshotSamples(source.peerId(), source::isNew);
     progress = new MergeProgress(snapshot, activity);
     inPlaceCommit =
         new SnapshotCommit(context, snapshot, source, samples, this::writeRowsInPlace, false);

@@ -6,38 +6,40 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.platform.database.Sql;
-import org.rowship.replication.exchange.ExchangeSource;
 
 /**
  * Archives history samples of the sender's own changes in a snapshot, which have no segments at
  * this office. Their positions are negative, and the newest has the lowest. Thread-safe.
  */
-final class SnapshotSamples {
-  private static final int MAX_SAMPLE_COUNT = 8;
+public final class SnapshotSamples {
+  public static final int MAX_SAMPLE_COUNT = 8;
 
   private record CounterRange(long origin, boolean isBlock) {}
 
-  private final ExchangeSource source;
+  private final int peerId;
+  private final Predicate<ChangeId> isNew;
   private final Map<CounterRange, Sample> lastSamples = new HashMap<>();
 
-  SnapshotSamples(ExchangeSource source) {
-    this.source = source;
+  public SnapshotSamples(int peerId, Predicate<ChangeId> isNew) {
+    this.peerId = peerId;
+    this.isNew = isNew;
   }
 
-  synchronized void recordChanges(List<Change> changes) {
+  public synchronized void recordChanges(List<Change> changes) {
     for (Change change : changes) {
       ChangeId id = change.id();
 
-      if (id.getOfficeId() == source.peerId()
+      if (id.getOfficeId() == peerId
           && !id.mayBeSeed()
           && SnapshotRole.of(change) != SnapshotRole.MISSING_BASE
-          && source.isNew(id)) {
+          && isNew.test(id)) {
         lastSamples.merge(
             new CounterRange(id.origin(), id.counter() >= CounterBlocks.FIRST_COUNTER),
             new Sample(id, change.stamp().editedAtMicros()),
@@ -46,13 +48,16 @@ final class SnapshotSamples {
     }
   }
 
-  synchronized void archiveSamples(Connection connection) throws SQLException {
-    List<Sample> samples =
-        lastSamples.values().stream()
-            .sorted(Comparator.comparingLong(Sample::editedAtMicros))
-            .skip(Math.max(0, lastSamples.size() - MAX_SAMPLE_COUNT))
-            .toList();
-    for (Sample sample : samples) {
+  /** Returns the samples to archive, oldest first. */
+  public synchronized List<Sample> listSamples() {
+    return lastSamples.values().stream()
+        .sorted(Comparator.comparingLong(Sample::editedAtMicros))
+        .skip(Math.max(0, lastSamples.size() - MAX_SAMPLE_COUNT))
+        .toList();
+  }
+
+  void archiveSamples(Connection connection) throws SQLException {
+    for (Sample sample : listSamples()) {
       Sql.update(
           connection,
           """
@@ -64,8 +69,8 @@ final class SnapshotSamples {
           sample.id().origin(),
           sample.id().counter(),
           sample.editedAtMicros(),
-          source.peerId(),
-          source.peerId(),
+          peerId,
+          peerId,
           MAX_SAMPLE_COUNT);
     }
   }

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
@@ -215,7 +216,7 @@ public final class SnapshotSender {
     }
     try (SnapshotSource.Session session = source.openSession()) {
       SnapshotStore store = session.getStore();
-      Map<Integer, SnapshotHeader> headers = store.readHeaders();
+      Map<Integer, SnapshotHeader> headers = readIntactHeaders(store);
       SnapshotHeader previous = headers.get(peerId);
       Optional<SnapshotHeader> stored =
           previous != null
@@ -238,6 +239,22 @@ public final class SnapshotSender {
     } finally {
       lock.unlock();
     }
+  }
+
+  /**
+   * A relayed snapshot can lack its first chunks, if they were deleted after this office's hello
+   * had stated them.
+   */
+  private Map<Integer, SnapshotHeader> readIntactHeaders(SnapshotStore store) throws SQLException {
+    Map<Integer, SnapshotHeader> headers = new TreeMap<>();
+    for (Map.Entry<Integer, SnapshotHeader> entry : store.readHeaders().entrySet()) {
+      ChunkedPayload payload = entry.getValue().chunkedPayload();
+      if (payload.chunkCount() == 0
+          || !context.log().getStore().readChunk(payload.id(), 0).isEmpty()) {
+        headers.put(entry.getKey(), entry.getValue());
+      }
+    }
+    return headers;
   }
 
   private static boolean isUseful(SnapshotHeader header, VersionVector applied) {

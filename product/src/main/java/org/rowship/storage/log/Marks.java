@@ -3,8 +3,8 @@ package org.rowship.storage.log;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.version.VersionVector;
@@ -12,7 +12,8 @@ import org.rowship.platform.database.Sql;
 
 /**
  * The mark of each peer, and under this office's own ID that of the applier. A stored mark may
- * trail: a reader then skips by version vector what it has already handled.
+ * trail: a reader then skips by version vector what it has already handled. The negated ID of a
+ * peer has the changes that it had acknowledged, and lacked in its last hello.
  */
 public final class Marks {
   private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
@@ -41,8 +42,27 @@ public final class Marks {
   }
 
   /** Returns the IDs of all readers, which include the former neighbors. */
-  public Set<Integer> getReaderIds() {
-    return Set.copyOf(marks.keySet());
+  public List<Integer> getReaderIds() {
+    return marks.keySet().stream().filter(readerId -> readerId > 0).sorted().toList();
+  }
+
+  /** Returns all marks, to be passed to {@link #Marks(Map)}. */
+  public Map<Integer, Mark> copyMarks() {
+    return Map.copyOf(marks);
+  }
+
+  /** Returns what the peer has ever acknowledged, even if it has lost that since. */
+  public VersionVector getAcknowledged(int peerId) {
+    return get(peerId).versionVector().union(get(-peerId).versionVector());
+  }
+
+  /** Sets a mark that can cover less than the peer's last one. */
+  public void resetMark(int peerId, Mark mark) {
+    VersionVector lost = getAcknowledged(peerId).subtract(mark.versionVector());
+    if (!lost.equals(get(-peerId).versionVector())) {
+      set(-peerId, Mark.START.withVersionVector(lost));
+    }
+    set(peerId, mark);
   }
 
   public void set(int readerId, Mark mark) {
@@ -51,7 +71,7 @@ public final class Marks {
 
   /** Writes the marks that changed, and returns all marks as they are now stored. */
   Map<Integer, Mark> storeMarks(Connection connection) throws SQLException {
-    for (Map.Entry<Integer, Mark> entry : Map.copyOf(marks).entrySet()) {
+    for (Map.Entry<Integer, Mark> entry : copyMarks().entrySet()) {
       if (!entry.getValue().equals(storedMarks.put(entry.getKey(), entry.getValue()))) {
         writeMark(connection, entry.getKey(), entry.getValue());
       }

@@ -1,0 +1,20 @@
+package org.rowship.coordination.recovery;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.core.shipping.History.Sample;
+import org.rowship.replication.progress.OfficeProgress;
+import org.rowship.storage.log.Marks;
+import org.rowship.storage.log.SegmentLog;
+
+/** The parts of this office that the history checks use. */
+public record HistoryContext(
+    OfficeProgress office,
+    SegmentLog log,
+    Marks marks,
+    HistoryStore.Pool stores,
+    SampleClient client) {
+  List<Sample> readArchivedSamples(int channel) throws SQLException {
+    return List.copyOf(stores.call(store -> store.readArchive(channel)).values());
+  }
+}
