@@ -24,6 +24,14 @@ BEGIN
       replace(key.expression, 'rowship.next_key()', format('nextval(%L)', sequence)));
   END LOOP;
 
+  -- LIKE has copied these defaults to local tables.
+  FOR key IN SELECT adrelid::regclass AS relation, attname, replace(pg_get_expr(adbin, adrelid), 'rowship.draw_key(', 'nextval(') AS expression
+    FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND d.oid = objid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+    WHERE refclassid = 'pg_proc'::regclass AND refobjid = to_regproc('rowship.draw_key')
+  LOOP
+    EXECUTE format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', key.relation, key.attname, key.expression);
+  END LOOP;
+
   FOR sequence IN SELECT seqrelid::regclass FROM pg_sequence s WHERE rowship.has_office_range(s) LOOP
     EXECUTE format('ALTER SEQUENCE %s NO MINVALUE NO MAXVALUE START 1', sequence);
   END LOOP;

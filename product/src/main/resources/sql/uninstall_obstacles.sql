@@ -20,5 +20,6 @@ WHERE (pg_identify_object_as_address(classid, objid, 0)).object_names[1] !~ '^ro
     UNION ALL
     SELECT tableoid, oid FROM pg_event_trigger WHERE starts_with(evtname, 'rowship_'))
   AND (classid, refobjid) NOT IN (VALUES
-    ('pg_attrdef'::regclass::oid, 'rowship.next_key'::regproc::oid), ('pg_trigger'::regclass::oid, 'rowship.skips_trigger'::regproc::oid))
+    ('pg_attrdef'::regclass::oid, 'rowship.next_key'::regproc::oid), ('pg_attrdef'::regclass::oid, 'rowship.draw_key'::regproc::oid),
+    ('pg_trigger'::regclass::oid, 'rowship.skips_trigger'::regproc::oid))
 ORDER BY 1

@@ -88,7 +88,7 @@ BEGIN
   RETURN NOT rowship.is_retired() AND (coalesce(pg_sequence_last_value('rowship.key_floor_origin') = rowship.get_origin()
       AND home_key # (${office_id}::bigint << 51)
         BETWEEN pg_sequence_last_value('rowship.key_floor') AND pg_sequence_last_value('rowship.key_counter'), false)
-    OR rowship.are_tokens_resumed());
+    OR rowship.are_tokens_resumed() OR rowship.is_fresh_key(home_key) IS TRUE);
 END $$;
 
 -- New share locks of a row in rowship.table_token_lock pass a waiting transfer, but the lock of a view queues them.

@@ -1,4 +1,5 @@
--- Keeps the application's own sequences from giving the same key at two offices.
+-- Decides the mode of each of the application's sequences, which keeps it from giving the same key at two offices.
+-- docs/existing-database.md defines the modes local, ranged, default-only and 32-bit.
 
 CREATE OR REPLACE FUNCTION rowship.is_application_object(catalog regclass, object_oid oid, namespace regnamespace) RETURNS boolean
 LANGUAGE sql STABLE AS $$
@@ -6,116 +7,152 @@ LANGUAGE sql STABLE AS $$
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype IN ('e', 'i'));
 $$;
 
--- An office's range has its ID above bit 51, like rowship.next_key(), and 2^44 counters below those of that function.
-CREATE OR REPLACE FUNCTION rowship.has_office_range(s pg_sequence) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN s.seqmin > 0 AND s.seqmin % (1::int8 << 51) = 0 AND s.seqmax = s.seqmin | ((1::int8 << 44) - 1);
+CREATE OR REPLACE FUNCTION rowship.list_root_tables() RETURNS regclass[] LANGUAGE sql STABLE
+RETURN ARRAY(SELECT relation FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation WHERE relnamespace <> 'rowship'::regnamespace);
 
-CREATE OR REPLACE FUNCTION rowship.is_local_sequence(sequence regclass) RETURNS boolean LANGUAGE sql STABLE
-RETURN (obj_description(sequence, 'pg_class') ~ 'rowship: local') IS TRUE;
+-- This office's range has its ID above bit 51, like rowship.next_key(), and 2^48 counters above those of that function.
+CREATE OR REPLACE FUNCTION rowship.get_range_start() RETURNS bigint LANGUAGE sql IMMUTABLE RETURN (${office_id}::int8 << 51) | (7::int8 << 48);
+
+-- Returns whether the sequence has the range of any office. Before format 4, that had the lowest 2^44 counters.
+CREATE OR REPLACE FUNCTION rowship.has_office_range(s pg_sequence) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN s.seqmin >> 51 > 0 AND (s.seqmin % (1::int8 << 51), s.seqmax % (1::int8 << 51)) IN ((7::int8 << 48, (1::int8 << 51) - 1), (0, (1::int8 << 44) - 1));
+
+-- Returns the mode that the options of the sequence show. With the largest increment, nextval fails.
+CREATE OR REPLACE FUNCTION rowship.get_current_mode(sequence regclass) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT CASE WHEN rowship.has_office_range(s) THEN 'ranged' WHEN seqincrement < 9223372036854775807 THEN NULL
+  WHEN seqtypid = 'int4'::regtype THEN '32-bit' ELSE 'default-only' END FROM pg_sequence s WHERE seqrelid = sequence);
+
+CREATE OR REPLACE FUNCTION rowship.get_declared_mode(sequence regclass) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT substring(description FROM 'rowship: (local|ranged|default-only|32-bit)') FROM pg_description
+  WHERE (objoid, classoid, objsubid) = (sequence::oid, 'pg_class'::regclass, 0));
+
+-- Django's loaddata calls setval on the sequence that a key owns, and Django never calls nextval.
+CREATE OR REPLACE FUNCTION rowship.is_django_sequence(sequence regclass) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM pg_sequence JOIN pg_class s ON s.oid = seqrelid
+    JOIN pg_class history ON history.relname = 'django_migrations' AND history.relnamespace = s.relnamespace
+    JOIN pg_depend ON (classid, objid, refclassid) = (s.tableoid, s.oid, s.tableoid) AND deptype IN ('a', 'i')
+  WHERE seqrelid = sequence AND seqincrement = 1);
 
 CREATE OR REPLACE FUNCTION rowship.draws_from(p pg_proc, sequence_name name) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT body ~ 'nextval' AND strpos(replace(body, '"', ''), lower(sequence_name) || '''') > 0
   FROM lower(coalesce(pg_get_function_sqlbody(p.oid), p.prosrc)) body;
 $$;
 
--- Returns whether each unique index of the column has another column that can keep the offices' numbers apart,
--- as in (depot, number). A date cannot.
-CREATE OR REPLACE FUNCTION rowship.is_qualified_number(relation oid, column_number int2) RETURNS boolean LANGUAGE sql STABLE
-RETURN (SELECT bool_and(EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-    WHERE attrelid = relation AND attnum = ANY (indkey[:indnkeyatts - 1]) AND attnum <> column_number AND typcategory <> 'D'))
-  FROM pg_index WHERE indrelid = relation AND indisunique AND column_number = ANY (indkey));
-
 -- Returns the text of a default that calls nextval, or else null. With a relation, pg_get_expr would wait for its lock.
 CREATE OR REPLACE FUNCTION rowship.format_nextval_default(expression pg_node_tree) RETURNS text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp
 RETURN CASE WHEN expression::text ~ (':funcid ' || 'nextval'::regproc::oid || ' ') THEN pg_get_expr(expression, 0) END;
 
--- Returns the sequences that may feed a unique column of the tables. A sequence that no column names is matched
--- mostly with the columns that have no default. is_assignable means that it gets this office's range. is_bound means that
--- a dependency, a trigger or a conventional name shows its use. omits_ranged skips the sequences that have a range.
-CREATE OR REPLACE FUNCTION rowship.get_key_sequences(tables regclass[], omits_ranged boolean DEFAULT false)
-RETURNS TABLE (sequence regclass, relation regclass, column_name name, is_assignable boolean, is_bound boolean)
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
-  WITH unique_column AS MATERIALIZED (
-    SELECT attrelid, attnum, attname, relname, base_oid::regtype AS type,
-      NOT atthasdef AND attidentity = '' AS lacks_default,
-      bool_or(indnkeyatts = 1 OR attname IN ('id', relname || '_id')) AS is_identifier
-    FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey),
-      rowship.get_base_type(atttypid, atttypmod)
-    WHERE indrelid = ANY (tables) AND indisunique
-      AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'f' AND attnum = ANY (conkey))
-    GROUP BY 1, 2, 3, 4, 5, atthasdef, attidentity
+-- Returns the sequence that an action of replicated_table.restore_actions names, or null.
+CREATE OR REPLACE FUNCTION rowship.find_restored_sequence(action text) RETURNS regclass LANGUAGE sql STABLE
+RETURN to_regclass(replace(substring(action FROM $$'(.*)'::regclass$$), $$''$$, $$'$$));
+
+-- Returns whether the column's default is only a call of its sequence, which rowship.draw_key() can replace or has replaced.
+-- The agent has the privileges of the table's owner.
+CREATE OR REPLACE FUNCTION rowship.has_key_default(sequence regclass, relation regclass, column_name name) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM pg_attribute JOIN pg_class t ON t.oid = attrelid JOIN pg_class s ON s.oid = sequence AND s.relowner = t.relowner
+    LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+  WHERE attrelid = relation AND attname = column_name AND atttypid = ANY ('{int2,int4,int8}'::regtype[]) AND attgenerated = ''
+    AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^(nextval|(rowship[.])?(draw|next)_key)[(][^()]*[)]$'));
+
+CREATE OR REPLACE FUNCTION rowship.list_application_sequences() RETURNS TABLE (sequence regclass, sequence_name name)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT c.oid, relname FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+  WHERE relnamespace::regnamespace::text !~ '^(pg_|(rowship|rowship_shadow)$)'
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e');
+$$;
+
+-- Returns the columns, also of local tables, that own a sequence or whose default calls it.
+CREATE OR REPLACE FUNCTION rowship.list_sequence_links() RETURNS TABLE (sequence regclass, relation regclass, column_number int2, column_name name)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  WITH candidate AS MATERIALIZED (SELECT * FROM rowship.list_application_sequences()),
+  link (sequence, attrelid, attnum) AS (
+    SELECT sequence, refobjid, refobjsubid FROM candidate JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = sequence AND deptype IN ('a', 'i')
     UNION
-    -- The application's own key, in a table that has no primary key but the added one.
-    SELECT attrelid, attnum, attname, relname, atttypid::regtype, false, true FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-    WHERE attrelid = ANY (tables) AND atthasdef AND attname IN ('id', relname || '_id') AND NOT EXISTS (
-      SELECT FROM pg_index JOIN pg_attribute k ON k.attrelid = indrelid AND k.attnum = indkey[0]
-      WHERE indrelid = c.oid AND indisprimary AND k.attname <> 'row_id')),
-  candidate AS MATERIALIZED (
-    SELECT c.oid, relname, seqincrement, seqincrement > 0 AND NOT seqcycle AND pg_has_role(relowner, 'USAGE')
-      AND (seqmax IN (32767, 2147483647, 9223372036854775807) OR rowship.has_office_range(s)) AS is_unbounded
-    FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE rowship.is_application_object('pg_class', c.oid, relnamespace)
-      AND NOT rowship.is_local_sequence(c.oid) AND NOT (omits_ranged AND rowship.has_office_range(s))),
-  link (oid, attrelid, attnum) AS MATERIALIZED (
-    SELECT objid, refobjid, refobjsubid FROM candidate JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = oid AND deptype = 'a'
-    UNION
-    SELECT refobjid, adrelid, adnum FROM candidate s JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = s.oid
+    SELECT sequence, adrelid, adnum FROM candidate JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = sequence
       JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND d.oid = objid
     UNION
     -- The function of a default can draw from the sequence.
-    SELECT s.oid, adrelid, adnum FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+    SELECT sequence, adrelid, adnum FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
       JOIN pg_proc p ON refclassid = 'pg_proc'::regclass AND p.oid = refobjid AND pronamespace <> 'rowship'::regnamespace
-      JOIN candidate s ON rowship.draws_from(p, s.relname)
+      JOIN candidate ON rowship.draws_from(p, sequence_name)
     UNION
     -- next_key() has replaced the default that named the sequence.
-    SELECT s.oid, attrelid, attnum
+    SELECT sequence, attrelid, attnum
     FROM rowship.replicated_table t CROSS JOIN jsonb_each_text(restore_actions) JOIN pg_attribute ON attrelid = t.relation AND attname = key
-      JOIN candidate s ON s.oid = to_regclass(substring(value FROM '''(.*)''::regclass'))
+      JOIN candidate ON sequence = rowship.find_restored_sequence(value)
     UNION
     -- A default that names its sequence as text has no dependency.
-    SELECT s.oid, adrelid, adnum FROM pg_attrdef JOIN candidate s
-      ON relname = substring(rowship.format_nextval_default(adbin) FROM '([^''".]+)"?''::text\)::regclass')),
-  trigger_link (oid, relation, column_name) AS MATERIALIZED (
-    SELECT s.oid, tgrelid, rowship.find_assigned_columns(prosrc, s.relname)
-    FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND pronamespace <> 'rowship'::regnamespace
-      JOIN candidate s ON strpos(lower(prosrc), lower(s.relname)) > 0
-    WHERE tgrelid = ANY (tables) AND tgtype & 7 = 7),
-  unlinked AS (
-    SELECT s.oid, attrelid, attname, type, is_unbounded, is_bound, is_named,
-      NOT is_identifier AND lower(s.relname) = lower(u.relname || '_seq') AND rowship.is_qualified_number(attrelid, attnum) AS is_local_number
-    FROM candidate s, unique_column u,
-    LATERAL (SELECT (s.oid, attrelid, lower(attname)) IN (TABLE trigger_link)) a (is_assigned), LATERAL (
-      SELECT is_assigned OR lower(s.relname) = lower(u.relname || '_' || attname || '_seq')
-        -- Of a composite key, only a number that is its identifier or its only one.
-        OR lower(s.relname) = lower(u.relname || '_seq') AND (is_identifier OR type = ANY ('{int2,int4,int8}'::regtype[]) AND NOT EXISTS (
-          SELECT FROM unique_column o WHERE o.attrelid = u.attrelid AND o.attnum <> u.attnum AND o.type = ANY ('{int2,int4,int8}'::regtype[])))) b (is_bound),
-    LATERAL (SELECT is_bound OR starts_with(s.relname, u.relname || '_') OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-      WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND strpos(prosrc, s.relname) > 0 AND strpos(lower(prosrc), 'new.' || attname) > 0)) n (is_named)
-    -- Despite a default, Hibernate draws from its own sequence, which by default has an increment of 50, and so can a trigger.
-    WHERE (lacks_default OR is_identifier AND type = 'int8'::regtype AND (is_assigned
-        OR lower(s.relname) IN (lower(u.relname || '_' || attname || '_seq'), 'hibernate_sequence')
-        OR lower(s.relname) = lower(u.relname || '_seq') AND seqincrement > 1))
-      AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type) AND s.oid NOT IN (SELECT oid FROM link)
-      AND (is_bound OR is_identifier AND (s.relname = 'hibernate_sequence'
-        -- Triggers can show both another use of the sequence and another source of the column.
-        OR (s.oid NOT IN (SELECT oid FROM trigger_link) OR (attrelid, lower(attname)) NOT IN (SELECT relation, column_name FROM trigger_link))
-          AND (is_named OR rowship.is_qualified_number(attrelid, attnum) IS NOT TRUE
-            OR lower(s.relname) ~ '(^|_)(id|generator)(_|$)' OR strpos(lower(s.relname), regexp_replace(lower(u.relname), '(?<=.)s$', '')) > 0))))
-  SELECT oid, attrelid, attname, is_unbounded AND (type = ANY ('{int2,int4,int8}'::regtype[]) OR type = 'text'::regtype AND EXISTS (
-    -- A cast or a prefix keeps all digits, unlike lpad or to_char.
-    SELECT FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
-      AND rowship.format_nextval_default(adbin) ~ '^\((''[^'']*''::text \|\| \(?)?nextval\([^()]*\)\)(::text\)?)?$')), true
-  FROM candidate JOIN link USING (oid) JOIN unique_column USING (attrelid, attnum)
+    SELECT sequence, adrelid, adnum FROM pg_attrdef JOIN candidate
+      ON sequence_name = substring(rowship.format_nextval_default(adbin) FROM '([^''".]+)"?''::text[)]::regclass'))
+  SELECT sequence, attrelid, a.attnum, attname FROM link JOIN pg_attribute a USING (attrelid, attnum);
+$$;
+
+-- Returns the columns of the tables that each sequence may feed. is_bound means that a link or Hibernate's naming shows it.
+-- A null column stands for an insert trigger that names the sequence. mode is null if the sequence needs a declaration.
+-- holds_range means that the column keeps all digits of a 64-bit value, if an integer column is widened.
+CREATE OR REPLACE FUNCTION rowship.get_sequence_uses(tables regclass[])
+RETURNS TABLE (sequence regclass, relation regclass, column_name name, is_bound boolean, holds_range boolean, mode text)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  WITH link AS MATERIALIZED (
+    SELECT l.*, count(*) FILTER (WHERE NOT relispartition) OVER (PARTITION BY sequence) AS link_count
+    FROM rowship.list_sequence_links() l JOIN pg_class c ON c.oid = relation),
+  candidate AS MATERIALIZED (
+    SELECT sequence, lower(sequence_name) AS name, seqincrement, sequence IN (SELECT sequence FROM link) AS is_linked,
+      seqincrement > 0 AND NOT seqcycle AND seqmax IN (32767, 2147483647, 9223372036854775807) AS is_unbounded,
+      coalesce(rowship.get_declared_mode(sequence), rowship.get_current_mode(sequence), h.mode) AS known_mode
+    FROM rowship.list_application_sequences() JOIN pg_sequence ON seqrelid = sequence LEFT JOIN rowship.head_sequence h ON h.name = sequence::text),
+  -- Local tables are included, because their sequences feed no other table.
+  unique_column AS MATERIALIZED (
+    SELECT attrelid::regclass AS relation, attname, lower(relname) AS table_name, attrelid = ANY (tables) AS is_replicated,
+      (rowship.get_base_type(atttypid, atttypmod)).base_oid::regtype AS type, atthasdef OR attidentity <> '' AS has_default,
+      bool_or(indisprimary AND indnkeyatts = 1) AS is_identifier,
+      EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'f' AND attnum = ANY (conkey)) AS is_reference
+    FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey)
+    WHERE indisunique AND NOT relispartition AND relkind IN ('r', 'p') AND relnamespace::regnamespace::text !~ '^(pg_|(rowship|rowship_shadow)$)'
+      AND (attrelid = ANY (tables) OR EXISTS (SELECT FROM candidate WHERE NOT is_linked))
+    GROUP BY attrelid, attnum, attname, relname, atttypid, atttypmod, atthasdef, attidentity),
+  conventional AS MATERIALIZED (
+    SELECT s.sequence, u.* FROM unique_column u, unnest(ARRAY[lower(table_name || '_' || attname || '_seq'),
+        CASE WHEN is_identifier THEN table_name || '_seq' END, CASE WHEN is_identifier THEN 'hibernate_sequence' END]) n (name)
+      JOIN candidate s USING (name)
+    WHERE NOT is_linked AND NOT is_reference AND type = ANY ('{int2,int4,int8}'::regtype[])
+      AND CASE name WHEN 'hibernate_sequence' THEN table_name NOT IN ('databasechangeloglock', 'flyway_schema_history') AND (type = 'int8'::regtype OR NOT has_default)
+        -- Despite a default, Hibernate draws from its own sequence, which has an increment of 50.
+        WHEN table_name || '_seq' THEN NOT has_default OR seqincrement > 1 ELSE true END),
+  -- If hibernate_sequence may feed a narrow key, no column's use is certain.
+  shared AS (SELECT sequence FROM conventional JOIN candidate USING (sequence) WHERE name = 'hibernate_sequence' AND type <> 'int8'::regtype),
+  bound (sequence, relation, column_name, holds_range, inferred_mode) AS MATERIALIZED (
+    SELECT l.sequence, l.relation, attname, holds_range, CASE
+      WHEN (l.relation, attname) NOT IN (SELECT relation, attname FROM unique_column) OR NOT holds_range THEN NULL
+      WHEN link_count = 1 AND rowship.is_django_sequence(l.sequence) AND rowship.has_key_default(l.sequence, l.relation, attname)
+        THEN CASE WHEN atttypid = 'int4'::regtype THEN '32-bit' ELSE 'default-only' END
+      WHEN is_unbounded OR attidentity <> '' THEN 'ranged' END
+    FROM link l JOIN candidate USING (sequence) JOIN pg_attribute ON attrelid = l.relation AND attnum = column_number, LATERAL (
+      SELECT (rowship.get_base_type(atttypid, atttypmod)).base_oid = ANY ('{int2,int4,int8}'::regtype[]) OR atttypid = 'text'::regtype AND EXISTS (
+        -- A cast or a prefix keeps all digits, unlike lpad or to_char.
+        SELECT FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
+          AND rowship.format_nextval_default(adbin) ~ '^[(](''[^'']*''::text [|][|] [(]?)?nextval[(][^()]*[)][)](::text[)]?)?$')) h (holds_range)
+    WHERE l.relation = ANY (tables)
+    UNION ALL
+    SELECT sequence, relation, attname, true, CASE WHEN is_unbounded THEN 'ranged' END FROM conventional JOIN candidate USING (sequence)
+    WHERE is_replicated AND sequence NOT IN (TABLE shared)),
+  unbound AS MATERIALIZED (SELECT * FROM candidate WHERE sequence NOT IN (SELECT sequence FROM bound)),
+  possible (sequence, relation, column_name, holds_range) AS (
+    SELECT sequence, relation, attname, type = 'int8'::regtype FROM unbound, unique_column JOIN pg_type t ON t.oid = type
+    WHERE NOT is_linked AND is_replicated AND NOT is_reference AND typcategory IN ('N', 'S') AND CASE
+      WHEN known_mode IS NOT NULL THEN true
+      WHEN sequence IN (TABLE shared) THEN (sequence, relation, attname) IN (SELECT sequence, relation, attname FROM conventional)
+      ELSE sequence NOT IN (SELECT sequence FROM conventional) AND (NOT has_default OR starts_with(name, table_name || '_')) END
+    UNION
+    SELECT sequence, tgrelid, NULL, tgrelid IN (SELECT relation FROM unique_column WHERE type = 'int8'::regtype)
+    FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND pronamespace <> 'rowship'::regnamespace JOIN unbound ON rowship.draws_from(p, name::name)
+    -- The bits of tgtype are 1 for ROW, 2 for BEFORE and 4 for INSERT.
+    WHERE tgrelid = ANY (tables) AND tgtype & 7 = 7)
+  SELECT sequence, relation, column_name, true, holds_range, coalesce(known_mode, max(inferred_mode) OVER (PARTITION BY sequence))
+  FROM bound JOIN candidate USING (sequence)
   UNION ALL
-  SELECT oid, attrelid, attname, is_unbounded AND CASE WHEN is_named THEN type = ANY ('{int2,int4,int8}'::regtype[])
-    ELSE type = 'int8'::regtype AND NOT bool_or(type = ANY ('{int2,int4}'::regtype[])) OVER (PARTITION BY oid) END,
-    is_bound
-  FROM unlinked WHERE is_named AND NOT is_local_number OR oid NOT IN (SELECT oid FROM unlinked WHERE is_named
-    -- An AFTER trigger that names none of the tables numbers local rows.
-    UNION SELECT s.oid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND pronamespace <> 'rowship'::regnamespace
-      JOIN candidate s ON rowship.draws_from(p, s.relname)
-    WHERE NOT tgisinternal AND tgtype & 2 = 0
-      AND NOT EXISTS (SELECT FROM unique_column u WHERE lower(u.relname) = ANY (regexp_split_to_array(lower(prosrc), '\W+'))));
+  SELECT sequence, relation, column_name, false, holds_range AND sequence NOT IN (TABLE shared), known_mode FROM possible JOIN candidate USING (sequence);
 $$;
 
 -- Returns the table that an inherited column comes from, once the fixes for the tables have ended their inheritance.
@@ -132,7 +169,9 @@ $$;
 -- Returns the columns that hold 64-bit keys once the tables replicate: generated keys, and all that references them.
 CREATE OR REPLACE FUNCTION rowship.get_global_key_columns(tables regclass[])
 RETURNS TABLE (relation regclass, column_name name, source text) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
-  WITH RECURSIVE assigned AS (SELECT * FROM rowship.get_key_sequences(tables) WHERE is_assignable),
+  -- The fix script declares a sequence without a mode as ranged.
+  WITH RECURSIVE use AS MATERIALIZED (SELECT * FROM rowship.get_sequence_uses(tables)),
+  assigned AS (SELECT * FROM use WHERE mode IN ('ranged', 'default-only') OR mode IS NULL AND is_bound AND holds_range),
   reference AS MATERIALIZED (
     SELECT rowship.get_column_root(tables, conrelid, c.attname) AS child, c.attname AS child_column,
       rowship.get_column_root(tables, confrelid, p.attname) AS parent, p.attname AS parent_column
@@ -143,13 +182,14 @@ RETURNS TABLE (relation regclass, column_name name, source text) LANGUAGE sql ST
   key_column (relation, column_name, source) AS (
     SELECT rowship.get_column_root(tables, attrelid, attname), attname, NULL::text COLLATE "C" FROM (
       SELECT attrelid, attname FROM unnest(tables) t, rowship.get_unique_serial_columns(t)
-      UNION SELECT relation, column_name FROM assigned
+      UNION SELECT relation, column_name FROM assigned WHERE is_bound
       UNION SELECT attrelid, attname FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
         JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
-        WHERE refobjid IN (SELECT sequence FROM assigned) OR refobjid = 'rowship.next_key'::regproc AND adrelid = ANY (tables)
+        WHERE refobjid IN (SELECT sequence FROM assigned) OR refobjid IN ('rowship.next_key'::regproc, to_regproc('rowship.draw_key')) AND adrelid = ANY (tables)
       UNION SELECT attrelid, attname FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
         JOIN pg_index ON indrelid = adrelid AND indisunique AND adnum = ANY (indkey)
-        WHERE adrelid = ANY (tables) AND rowship.format_nextval_default(adbin) ~ '^nextval\(') generated
+        WHERE adrelid = ANY (tables) AND rowship.format_nextval_default(adbin) ~ '^nextval\('
+      EXCEPT SELECT relation, column_name FROM use WHERE mode = '32-bit' AND is_bound) generated
     UNION
     SELECT child, child_column, format('%s.%I', parent, parent_column)
     FROM key_column JOIN reference ON parent = relation AND parent_column = column_name)

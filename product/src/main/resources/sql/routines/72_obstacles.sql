@@ -23,7 +23,7 @@ CREATE OR REPLACE FUNCTION rowship.find_column_obstacles(tables regclass[])
 RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WITH obstacle (relation, column_name, cause, statement) AS (
     SELECT relation, column_name, CASE WHEN source IS NULL
-        THEN format('draws the column %I from a sequence, and only 64-bit values can differ between offices', column_name)
+        THEN format('draws the column %I from a sequence, which gives 64-bit values unless it has the comment ''rowship: 32-bit''', column_name)
         ELSE format('has the column %I, which is too narrow for the 64-bit keys of %s', column_name, source) END,
       format('ALTER TABLE %s ALTER %I TYPE bigint', relation, column_name)
     FROM rowship.get_global_key_columns(tables) JOIN pg_attribute ON attrelid = relation AND attname = column_name
@@ -100,34 +100,33 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   FROM member JOIN pg_subscription_rel ON srrelid = part JOIN pg_subscription s ON s.oid = srsubid;
 $$;
 
--- Returns the sequences that would give the same unique value at two offices.
+-- Returns the statement that adds a mode to the comment of the sequence.
+CREATE OR REPLACE FUNCTION rowship.format_declaration(sequence regclass, mode text) RETURNS text LANGUAGE sql STABLE
+RETURN format('COMMENT ON SEQUENCE %s IS %L', sequence,
+  concat_ws(' ', nullif(regexp_replace(obj_description(sequence, 'pg_class'), ' ?rowship: [a-z0-9-]*', ''), ''), 'rowship: ' || mode));
+
+-- Returns the sequences that would give the same value at two offices. With is_bound_only, it omits those whose use is only possible.
 CREATE OR REPLACE FUNCTION rowship.find_sequence_obstacles(tables regclass[], is_bound_only boolean) RETURNS TABLE (message text, fix text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
-  SELECT format('the sequence %1$s may feed %2$s, and gives the same values at each office; use rowship.next_key(), '
-      'or an unbounded sequence that is OWNED BY a bigint column; if equal values are harmless, run COMMENT ON SEQUENCE %1$s IS ''rowship: local''; '
-      'for table add, run that statement in a migration, so that each office has it',
-    sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name)), NULL
-  FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
-    JOIN pg_attribute ON attrelid = relation AND attname = column_name LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-  WHERE (is_bound OR NOT is_bound_only) AND NOT rowship.has_office_range(s) AND (pg_get_expr(adbin, adrelid) ~ '\mnextval\(') IS NOT TRUE
-  GROUP BY sequence HAVING NOT bool_or(is_assignable AND relation NOT IN (SELECT relation FROM rowship.replicated_table))
+  WITH use AS MATERIALIZED (
+    SELECT *, CASE WHEN column_name IS NULL THEN 'a trigger of ' || relation ELSE format('%s.%I', relation, column_name) END AS target
+    FROM rowship.get_sequence_uses(tables))
+  SELECT format('the sequence %s %s %s, and gives the same values at each office; run %s%s, or %s if equal values are harmless', sequence,
+      CASE WHEN is_bound THEN 'feeds' ELSE 'may feed' END, targets, rowship.format_declaration(sequence, 'ranged'),
+      CASE WHEN holds_range THEN ' for a range of 64-bit values at each office' ELSE ' once each column that it feeds holds 19 digits' END,
+      rowship.format_declaration(sequence, 'local')),
+    CASE WHEN holds_range THEN format(E'-- Write "local" instead if the offices may give equal values.\n%s;', rowship.format_declaration(sequence, 'ranged')) END
+  FROM (SELECT sequence, string_agg(target, ', ' ORDER BY target), bool_or(is_bound), CASE WHEN bool_or(is_bound) THEN bool_and(holds_range) ELSE bool_or(holds_range) END
+    FROM use WHERE mode IS NULL AND (is_bound OR NOT is_bound_only) GROUP BY sequence) undeclared (sequence, targets, is_bound, holds_range)
   UNION ALL
-  -- A key with a default needs no hibernate_sequence, so neither use is certain. Liquibase and Flyway number their own rows.
-  SELECT format('the sequence %1$s may feed %2$s, which needs a 64-bit range at each office, or %3$s, which is too narrow for one; '
-      'run ALTER SEQUENCE %1$s OWNED BY %2$s and widen each column that it feeds, '
-      'or if it feeds no replicated key, COMMENT ON SEQUENCE %1$s IS ''rowship: local''; '
-      'for table add, run either statement in a migration, so that each office has it', sequence, key_column, narrow_column), NULL
-  FROM (
-    SELECT sequence, min(format('%s.%I', relation, column_name)) AS key_column
-    FROM rowship.get_key_sequences(tables, omits_ranged => true) JOIN pg_attribute ON attrelid = relation AND attname = column_name
-    WHERE NOT is_bound_only AND relation NOT IN (SELECT relation FROM rowship.replicated_table) GROUP BY sequence
-    HAVING bool_and(is_assignable AND NOT is_bound AND (atthasdef OR attidentity <> ''))) guessed, (
-    SELECT min(format('%s.%I', attrelid::regclass, attname)) AS narrow_column
-    FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
-    WHERE indisprimary AND indnkeyatts = 1 AND atttypid IN ('int2'::regtype, 'int4'::regtype) AND NOT atthasdef AND attidentity = ''
-      AND rowship.is_application_object('pg_class', c.oid, relnamespace) AND relname NOT IN ('databasechangeloglock', 'flyway_schema_history')
-      AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'f' AND attnum = ANY (conkey))) narrow
-  WHERE narrow_column IS NOT NULL
+  SELECT format('the sequence %s is %s, so nextval fails, but it must feed %s; run %s', sequence, mode, target, rowship.format_declaration(sequence, 'ranged')), NULL
+  FROM use WHERE mode IN ('default-only', '32-bit') AND CASE WHEN is_bound THEN NOT rowship.has_key_default(sequence, relation, column_name)
+    OR NOT EXISTS (SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = relation AND indisunique AND attname = column_name)
+    ELSE column_name IS NULL END
+  UNION ALL
+  SELECT format('the sequence %s gives 32-bit keys to %s, which the offices %s cannot do; upgrade them first', sequence, target, array_to_string(outdated, ', ')), NULL
+  FROM use JOIN pg_attribute ON attrelid = relation AND attname = column_name, rowship.get_outdated_offices(4) outdated
+  WHERE mode = '32-bit' AND is_bound AND atttypid = 'int4'::regtype AND outdated <> '{}' AND relation NOT IN (SELECT relation FROM rowship.replicated_table)
   UNION ALL
   SELECT DISTINCT format('table %s computes the unique column %I from a sequence, so offices would use the same values; use rowship.next_key() in its default',
       adrelid::regclass, attname),
@@ -137,7 +136,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
     JOIN pg_index ON indrelid = adrelid AND indisunique AND indnkeyatts = 1 AND indkey[0] = adnum, pg_get_expr(adbin, adrelid) expression
   WHERE adrelid = ANY (tables) AND expression ~ '\mnextval\(' AND expression !~ '\m(rowship\.|current_setting\()'
     AND adnum NOT IN (SELECT attnum FROM rowship.get_unique_serial_columns(adrelid))
-    AND (atttypid <> 'text'::regtype OR (adrelid, attname) NOT IN (SELECT relation, column_name FROM rowship.get_key_sequences(tables) WHERE is_assignable));
+    AND (atttypid <> 'text'::regtype OR (adrelid, attname) NOT IN (SELECT relation, column_name FROM use WHERE is_bound AND (holds_range OR mode = 'ranged')));
 $$;
 
 -- Names the functions that may break. Their bodies are searched for words, so an operator has to read them.
@@ -163,15 +162,12 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
     FROM routine JOIN usage USING (oid) JOIN rowship.get_global_key_columns(tables) USING (relation) JOIN word USING (oid)
     WHERE word = lower(column_name) AND signature || ' ' || body ~ '\m(integer|int|int4|smallint|int2)\M'
     UNION
-    SELECT oid, format('uses the sequence %s, whose values differ between offices and from the column default', sequence)
-    FROM rowship.get_key_sequences(tables), LATERAL (SELECT lower(relname) FROM pg_class WHERE oid = sequence) s (word) JOIN word USING (word)
-    WHERE is_assignable
+    SELECT oid, format('uses the sequence %s, %s', sequence, CASE mode WHEN 'ranged' THEN 'whose values get 16 to 19 digits' ELSE 'on which nextval fails' END)
+    FROM rowship.get_sequence_uses(tables), LATERAL (SELECT lower(relname) FROM pg_class WHERE oid = sequence) s (word) JOIN word USING (word)
+    WHERE mode <> 'local'
     UNION
     SELECT oid, format('uses %s, whose queries omit a child table after NO INHERIT', relation)
-    FROM usage JOIN pg_inherits ON inhparent = relation WHERE ARRAY[inhrelid, inhparent]::regclass[] && tables AND pg_partition_root(inhrelid) IS NULL
-    UNION
-    SELECT oid, format('reads a key of %s with currval or lastval instead of RETURNING', relation) FROM routine JOIN usage USING (oid)
-    WHERE relation = ANY (tables) AND body ~ '\m(currval|lastval)\s*\(')
+    FROM usage JOIN pg_inherits ON inhparent = relation WHERE ARRAY[inhrelid, inhparent]::regclass[] && tables AND pg_partition_root(inhrelid) IS NULL)
   SELECT format('check the function %s: it %s', oid::regprocedure, string_agg(cause, ', and ' ORDER BY cause)) FROM finding GROUP BY oid;
 $$;
 
@@ -204,20 +200,11 @@ CREATE OR REPLACE FUNCTION rowship.find_warnings(tables regclass[]) RETURNS SETO
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT rowship.find_function_warnings(tables)
   UNION
-  SELECT format('the sequence %s may feed %s, so each office gets its own range of 64-bit values; '
-      'if it feeds another column, state that with ALTER SEQUENCE ... OWNED BY',
-    sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name))
-  FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
-  WHERE is_assignable AND NOT rowship.has_office_range(s) AND relation NOT IN (SELECT relation FROM rowship.replicated_table)
-    AND column_name NOT IN (SELECT attname FROM rowship.get_unique_serial_columns(relation)) GROUP BY sequence
-  UNION
-  SELECT format('the sequence %s gives the same values at each office; if the other columns of the key of %s do not keep the offices apart, '
-      'give it a range with ALTER SEQUENCE ... OWNED BY', s.oid::regclass, t.oid::regclass)
-  FROM pg_class t JOIN pg_class s ON s.relkind = 'S' AND lower(s.relname) = lower(t.relname || '_seq')
-    JOIN pg_index ON indrelid = t.oid AND indisprimary AND indnkeyatts > 1
-  WHERE t.oid = ANY (tables) AND t.oid NOT IN (SELECT relation FROM rowship.replicated_table)
-    AND s.oid NOT IN (SELECT sequence FROM rowship.get_key_sequences(tables))
-    AND NOT rowship.is_local_sequence(s.oid)
+  SELECT format('the sequence %s has the name that Hibernate uses for %s, so each office gets its own range of 64-bit values; if it feeds no replicated key, run %s',
+    sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name), rowship.format_declaration(sequence, 'local'))
+  FROM rowship.get_sequence_uses(tables)
+  WHERE is_bound AND mode = 'ranged' AND coalesce(rowship.get_current_mode(sequence), rowship.get_declared_mode(sequence)) IS NULL
+    AND sequence NOT IN (SELECT sequence FROM rowship.list_sequence_links()) GROUP BY sequence
   UNION
   SELECT format('the foreign key %I on %s references the local table %s, whose rows other offices lack; replicate it too',
     conname, conrelid::regclass, confrelid::regclass)

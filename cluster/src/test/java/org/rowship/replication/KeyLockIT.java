@@ -38,6 +38,7 @@ final class KeyLockIT {
             due date NOT NULL DEFAULT now(), opens time NOT NULL DEFAULT now(), tags int[] NOT NULL DEFAULT '{}',
             code uuid NOT NULL DEFAULT gen_random_uuid(), data jsonb NOT NULL DEFAULT '{}', is_paid bool NOT NULL DEFAULT false,
             line int GENERATED ALWAYS AS IDENTITY, location point);
+          COMMENT ON SEQUENCE item_line_seq IS 'rowship: local';
           CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''fired''; END';
           """);
 

@@ -100,9 +100,6 @@ final class UninstallIT {
         INSERT INTO parcel DEFAULT VALUES; INSERT INTO ticket DEFAULT VALUES; DELETE FROM parcel; DELETE FROM ticket
         """)
             .start()) {
-      // Release 0.2.0 has recorded no value.
-      office.executeAsAdmin(
-          "head", "DELETE FROM rowship.original_sequence WHERE name = 'public.invoice_id_seq'");
       office.runCommand("table", "remove", "credit_note").assertSuccess();
       office.runCommand("uninstall").assertSuccess();
       for (var expected : Map.of("invoice", 3, "parcel", 2, "ticket", 2).entrySet()) {

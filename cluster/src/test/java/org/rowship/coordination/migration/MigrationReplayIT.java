@@ -38,6 +38,7 @@ final class MigrationReplayIT {
               CREATE TABLE scan_note (scan_id int);
               CREATE TABLE truck (id int PRIMARY KEY, plate varchar(10));
               CREATE TABLE scan (id int PRIMARY KEY, weight int, position bigint GENERATED ALWAYS AS IDENTITY) PARTITION BY RANGE (id);
+              COMMENT ON SEQUENCE scan_position_seq IS 'rowship: local';
               CREATE TABLE scan_default PARTITION OF scan DEFAULT;
               CREATE TABLE pickup (id int PRIMARY KEY) PARTITION BY RANGE (id);
               CREATE TABLE pickup_0 PARTITION OF pickup FOR VALUES FROM (0) TO (10);

@@ -205,11 +205,6 @@ final class CaptureTriggersIT {
       assertThat(Sql.queryBoolean(admin, "SELECT lastval() = ?", key)).isTrue();
     }
     assertThatThrownBy(
-            () ->
-                cluster.execute(
-                    "head", insert + "; SELECT currval(pg_get_serial_sequence('ticket', 'id'))"))
-        .hasMessageContaining("not yet defined");
-    assertThatThrownBy(
             () -> cluster.execute("head", "UPDATE ticket SET price = 3; SELECT lastval()"))
         .as("lastval() in a session that has generated no key")
         .hasMessageContaining("permission denied");

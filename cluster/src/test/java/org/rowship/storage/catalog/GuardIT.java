@@ -37,6 +37,7 @@ final class GuardIT {
           CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id);
           CREATE TABLE event_low PARTITION OF event FOR VALUES FROM (0) TO (100);
           CREATE TABLE ticket (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, line int GENERATED ALWAYS AS IDENTITY, note text);
+          COMMENT ON SEQUENCE ticket_line_seq IS 'rowship: local';
           CREATE TABLE slot (zone int, dock int, code text UNIQUE, label text, during int4range, PRIMARY KEY (zone, dock), CONSTRAINT overlap EXCLUDE USING gist (during WITH &&));
           CREATE UNIQUE INDEX by_code ON slot (lower(code));
           CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
@@ -492,7 +493,7 @@ final class GuardIT {
   private static Database installTables(Database database, List<TableConfig> tables)
       throws SQLException {
     return new Installer(database, 9, false, notice -> {})
-        .install(new JoinTableSetup(tables, null, false, notice -> {}));
+        .install(new JoinTableSetup(tables, null, null, false, notice -> {}));
   }
 
   private static Database createDatabase(String options) throws SQLException {

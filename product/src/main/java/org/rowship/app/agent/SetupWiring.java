@@ -8,12 +8,14 @@ import org.rowship.coordination.adoption.DemotedChanges;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.recovery.DatabaseProperties;
 import org.rowship.platform.admin.AdminServer;
+import org.rowship.platform.database.Sql;
 import org.rowship.platform.routing.Rpc;
-import org.rowship.storage.catalog.SerialColumns;
+import org.rowship.storage.catalog.SequenceModes;
 
 /** Starts the services for enrolment and adoption. */
 final class SetupWiring {
   private static final Duration ADOPTION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POSITION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration PROPERTY_INTERVAL = Duration.ofSeconds(5);
 
   private SetupWiring() {}
@@ -23,14 +25,16 @@ final class SetupWiring {
     // The database may have been restored, and its sequences with it.
     office.pool.run(
         connection -> {
-          SerialColumns.assignRanges(connection, List.of());
-          SerialColumns.advanceRanges(connection);
+          SequenceModes.assignModes(connection, List.of());
+          SequenceModes.advanceRanges(connection);
           DatabaseProperties.synchronizeProperties(connection);
         });
     office.scheduler.schedule(
         "database-properties", PROPERTY_INTERVAL, DatabaseProperties::synchronizeProperties);
     office.scheduler.schedule(
-        "directory-time", PROPERTY_INTERVAL, SerialColumns::recordDirectoryTime);
+        "directory-time", PROPERTY_INTERVAL, 
+        connection -> Sql.call(connection, "SELECT rowship.record_directory_time()"));
+    office.scheduler.schedule("sequence-positions", POSITION_INTERVAL, SequenceModes::recordPositions);
     engine.setEnrolmentHandler(
         EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
   }

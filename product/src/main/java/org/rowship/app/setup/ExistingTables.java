@@ -9,7 +9,7 @@ import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.InternalTables;
 import org.rowship.storage.catalog.SchemaDescription;
-import org.rowship.storage.catalog.SerialColumns;
+import org.rowship.storage.catalog.SequenceModes;
 import org.rowship.storage.catalog.TableInstaller;
 
 /** What {@code init} and {@code join} both do to the tables of the network file. */
@@ -22,7 +22,7 @@ final class ExistingTables {
     for (String name : InternalTables.NAMES) {
       TableInstaller.enableTable(connection, new TableConfig(name, false, null), seed);
     }
-    SerialColumns.assignRanges(connection, tables);
+    SequenceModes.assignModes(connection, tables);
     for (TableConfig table : tables) {
       TableInstaller.enableTable(connection, table, seed);
     }

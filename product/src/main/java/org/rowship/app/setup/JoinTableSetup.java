@@ -16,7 +16,7 @@ import org.rowship.storage.catalog.CascadeTriggers;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.SchemaDescription;
-import org.rowship.storage.catalog.SerialColumns;
+import org.rowship.storage.catalog.SequenceModes;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableEntry;
 import org.rowship.storage.catalog.TableInstaller;
@@ -26,11 +26,13 @@ import org.rowship.storage.catalog.TableInstaller;
  *
  * @param existingTables empty if the template's dump creates the tables
  * @param template null if the tables are as {@code init} saw them, and the migrations are replayed
+ * @param sequenceModes those of the head office, or null if it has sent none
  * @param adoptsRows whether existing rows are set aside for adoption instead of refused
  */
 public record JoinTableSetup(
     List<TableConfig> existingTables,
     @Nullable SchemaTemplate template,
+    @Nullable String sequenceModes,
     boolean adoptsRows,
     Consumer<String> notices)
     implements Installer.TableSetup {
@@ -42,11 +44,12 @@ public record JoinTableSetup(
       boolean adoptsRows,
       Consumer<String> notices)
       throws SQLException {
-    JoinTableSetup replay = new JoinTableSetup(initialTables, null, adoptsRows, notices);
+    String modes = template == null ? null : template.sequenceModes();
+    JoinTableSetup replay = new JoinTableSetup(initialTables, null, modes, adoptsRows, notices);
     if (template == null) {
       return replay;
     } else if (template.dump() != null && lacksTables(connection, template)) {
-      return new JoinTableSetup(List.of(), template, adoptsRows, notices);
+      return new JoinTableSetup(List.of(), template, modes, adoptsRows, notices);
     }
     SchemaDescription initial = template.initialDescription();
     // Without a description, only empty tables are left to the check in each migration.
@@ -61,7 +64,7 @@ public record JoinTableSetup(
       }
     }
     requireCurrentSchema(connection, template);
-    return new JoinTableSetup(template.listUserTables(), template, adoptsRows, notices);
+    return new JoinTableSetup(template.listUserTables(), template, modes, adoptsRows, notices);
   }
 
   static boolean lacksTables(Connection connection, SchemaTemplate template) throws SQLException {
@@ -77,6 +80,7 @@ public record JoinTableSetup(
   @Override
   public void enableTables(Connection connection, ChangeId seed) throws SQLException {
     CascadeTriggers.replaceOutdatedTriggers(connection);
+    SequenceModes.importModes(connection, sequenceModes, existingTables);
     IncompatibilityFinder.findJoinObstacles(connection, existingTables).requireNoObstacles();
     if (template == null) {
       ExistingTables.enableTables(connection, existingTables, seed);
@@ -103,7 +107,7 @@ public record JoinTableSetup(
       CascadeTriggers.replaceOutdatedTriggers(connection);
       requireCurrentSchema(connection, current);
     }
-    SerialColumns.assignRanges(connection, current.listUserTables());
+    SequenceModes.assignModes(connection, current.listUserTables());
     for (TableEntry table : current.tables()) {
       TableInstaller.installTable(connection, table, seed);
     }

@@ -19,6 +19,7 @@ import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaDescription;
+import org.rowship.storage.catalog.SequenceModes;
 import org.rowship.storage.catalog.TableEntry;
 
 /**
@@ -29,6 +30,7 @@ import org.rowship.storage.catalog.TableEntry;
  * @param initialDescription of the tables that {@code init} saw; null if it is not known
  * @param dump null unless it was requested
  * @param retirements the rows of the retired offices; null from formats before 3
+ * @param sequenceModes see {@link SequenceModes#exportModes}; null from format 3
  */
 public record SchemaTemplate(
     List<TableConfig> initialTables,
@@ -37,7 +39,8 @@ public record SchemaTemplate(
     SchemaDescription description,
     @Nullable SchemaDescription initialDescription,
     @Nullable SchemaDump dump,
-    @Nullable List<TreeFile.Row> retirements) {
+    @Nullable List<TreeFile.Row> retirements,
+    @Nullable String sequenceModes) {
   private static final String INITIAL_DESCRIPTION_FILE = "initial-schema.json";
   private static final String MIGRATION_TABLE = "rowship.migration";
   private static final List<String> HISTORY_TABLES =
@@ -82,7 +85,8 @@ public record SchemaTemplate(
           includesDump ? SchemaDump.read(office.getDatabase(), connection) : null,
           OfficeTable.readStampedRows(connection).stream()
               .filter(row -> row.office().retired())
-              .toList());
+              .toList(),
+          SequenceModes.exportModes(connection));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaDescription;
+import org.rowship.storage.catalog.SequenceModes;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
 
@@ -36,10 +37,32 @@ final class AddedTables {
           "generation expressions", Pattern.compile(" GENERATED AS .*"),
           "partition bounds", Pattern.compile("^a table .*"));
 
+  /** An entry among the digests, because an office of format 3 relays only the fields that it knows. */
+  private static final String SEQUENCE_MODES_KEY = "sequence modes";
+
   private AddedTables() {}
 
+  /** Returns the digests of {@code tables} and the modes of the sequences, for the other offices. */
+  static Map<String, String> describeTables(Connection connection, List<TableConfig> tables)
+      throws SQLException {
+    Map<String, String> entries = readDigests(connection, tables);
+    if (!tables.isEmpty()) {
+      entries.put(SEQUENCE_MODES_KEY, SequenceModes.exportModes(connection));
+    }
+    return entries;
+  }
+
+  /** It must precede the addition of the tables. */
+  static void importSequenceModes(Connection connection, Migration migration) throws SQLException {
+    Map<String, String> entries = migration.addedTableDigests();
+    SequenceModes.importModes(
+        connection,
+        entries == null ? null : entries.get(SEQUENCE_MODES_KEY),
+        migration.change().addedTables());
+  }
+
   /** Returns a digest for each part of each table's definition, by a name for messages. */
-  static Map<String, String> readDigests(Connection connection, List<TableConfig> tables)
+  private static Map<String, String> readDigests(Connection connection, List<TableConfig> tables)
       throws SQLException {
     Map<String, String> digests = new TreeMap<>();
     for (String name : TableInstaller.resolveNames(connection, tables)) {

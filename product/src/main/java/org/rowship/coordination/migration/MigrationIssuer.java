@@ -146,7 +146,7 @@ public final class MigrationIssuer {
             change.addedTables().isEmpty()
                 ? Set.of()
                 : MigrationStore.readRunningOrigins(connection),
-            AddedTables.readDigests(connection, change.addedTables()),
+            AddedTables.describeTables(connection, change.addedTables()),
             NewPartitions.readPartitions(connection),
             effect.constraintEffects());
     MigrationStore.insertMigration(connection, migration);

@@ -36,6 +36,7 @@ import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.SchemaVersionHistory;
 import org.rowship.storage.catalog.SchemaVersionStep;
+import org.rowship.storage.catalog.SequenceModes;
 import org.rowship.storage.catalog.SerialColumns;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
@@ -180,6 +181,7 @@ final class MigrationTransaction {
       throw new IllegalArgumentException(
           "its effect differs from that at the head office; an office must be installed with the schema that 'rowship init' saw");
     }
+    AddedTables.importSequenceModes(connection, migration);
     changeTableSet(change, migration.version(), migration.id());
     if (migration.addedTableDigests() != null) {
       AddedTables.checkDigests(connection, change.addedTables(), migration.addedTableDigests());
@@ -284,7 +286,7 @@ final class MigrationTransaction {
       DdlGuard.recordDefinition(connection, table);
       tables.add(table);
     }
-    SerialColumns.assignAttachedRanges(connection, tables);
+    SequenceModes.assignChangedModes(connection, tables);
     if (!LocalState.hasRows(connection)) {
       FirstCopyGuard.installPolicies(connection, tables);
     }

@@ -16,7 +16,6 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.CopyReader;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
-import org.rowship.storage.catalog.SerialColumns;
 import org.rowship.storage.log.LogFlusher;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.store.StoredChanges;
@@ -50,8 +49,6 @@ final class OutboxRecovery {
       throws SQLException, InterruptedException, ExecutionException {
     LOG.warn(
         "the replication slot is missing or invalid; capturing from the outbox tables until a new slot has waited for the open transactions");
-    // Until then, the missing slot makes inserts check for keys of a restored sequence.
-    pool.run(SerialColumns::advanceRanges);
     pool.run(ReplicationSlot::invalidate);
     CompletableFuture<String> slotName = new CompletableFuture<>();
     tasks.start(

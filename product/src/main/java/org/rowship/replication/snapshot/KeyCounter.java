@@ -3,24 +3,32 @@ package org.rowship.replication.snapshot;
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
-import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.SequenceModes;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 
 /**
- * Keeps {@code rowship.next_key()} above the keys that come back after a restore or a rebuild. The
+ * Keeps {@code rowship.next_key()} and the ranged sequences above the keys that come back after a restore or a rebuild. The
  * clock does the same offline, but it can be wrong.
  */
 public final class KeyCounter {
   private static final int COUNTER_BITS = 51;
 
+  /** The first counter of the ranged sequences. */
+  private static final long RANGE_START = 7L << (COUNTER_BITS - 3);
+
   /** A higher key is taken as an application's own, because following it could exhaust the keys. */
-  private static final long MAX_FOLLOWED_COUNTER = 7L << (COUNTER_BITS - 3);
+  private static final long MAX_FOLLOWED_COUNTER = 63L << (COUNTER_BITS - 6);
+
+  /** The same limit for {@code next_key()}, whose counters end at {@link #RANGE_START}. */
+  private static final long MAX_FOLLOWED_NEXT_KEY = 6L << (COUNTER_BITS - 3);
 
   /** Exceeds what concurrent callers can draw between reading and setting the counter. */
   private static final long MARGIN = 10_000_000;
@@ -47,13 +55,20 @@ public final class KeyCounter {
   static void raiseAboveStoredKeys(Connection connection, Catalog catalog) throws SQLException {
     long firstKey = (long) LocalState.readOfficeId(connection) << COUNTER_BITS;
     long maxKey = firstKey;
+    Map<Table, Long> rangeKeys = new HashMap<>();
     for (Table table : catalog.getTables()) {
-      Column column = table.schemaVersion().keyColumns().get(0);
       // The keys of internal tables include hashes.
-      if (column.baseType().equals("int8") && !table.isInternal()) {
-        maxKey = Math.max(maxKey, findMaxRowKey(connection, table, column, firstKey));
-        maxKey = Math.max(maxKey, findMaxDeletedKey(connection, table, firstKey));
+      if (table.schemaVersion().keyColumns().get(0).baseType().equals("int8") && !table.isInternal()) {
+        long rangeStart = firstKey + RANGE_START;
+        maxKey = Math.max(maxKey, findMaxKey(connection, table, firstKey, firstKey + MAX_FOLLOWED_NEXT_KEY));
+        long rangeKey = findMaxKey(connection, table, rangeStart, firstKey + MAX_FOLLOWED_COUNTER);
+        if (rangeKey > 0) {
+          rangeKeys.put(table, rangeKey);
+        }
       }
+    }
+    if (!rangeKeys.isEmpty()) {
+      SequenceModes.raiseRanges(connection, rangeKeys);
     }
     if (maxKey > firstKey) {
       Sql.execute(
@@ -69,26 +84,26 @@ public final class KeyCounter {
     }
   }
 
-  private static long findMaxRowKey(
-      Connection connection, Table table, Column column, long firstKey) throws SQLException {
-    return Sql.queryLong(
-        connection,
-        "SELECT max(%1$s) FROM %2$s WHERE %1$s BETWEEN ? AND ?"
-            .formatted(column.getQuotedName(), table.name()),
-        firstKey,
-        firstKey + MAX_FOLLOWED_COUNTER);
-  }
-
-  /** A compact key starts with the bytes of the bigint, which sort like positive keys. */
-  private static long findMaxDeletedKey(Connection connection, Table table, long firstKey)
+  /** Returns the highest key of a row or a tombstone from {@code minKey} to {@code maxKey}, or 0. */
+  private static long findMaxKey(Connection connection, Table table, long minKey, long maxKey)
       throws SQLException {
-    return Sql.queryFirst(
+    long rowKey =
+        Sql.queryLong(
             connection,
-            "SELECT compact_key FROM %s WHERE compact_key BETWEEN int8send(?) AND int8send(?) ORDER BY 1 DESC LIMIT 1"
-                .formatted(new TombstoneTable(table.schemaVersion()).getName()),
-            row -> Longs.fromByteArray(row.getBytes(1)),
-            firstKey,
-            firstKey + MAX_FOLLOWED_COUNTER)
-        .orElse(0L);
+            "SELECT max(%1$s) FROM %2$s WHERE %1$s BETWEEN ? AND ?"
+                .formatted(table.schemaVersion().keyColumns().get(0).getQuotedName(), table.name()),
+            minKey,
+            maxKey);
+    // A compact key starts with the bytes of the bigint, which sort like positive keys.
+    long deletedKey =
+        Sql.queryFirst(
+                connection,
+                "SELECT compact_key FROM %s WHERE compact_key BETWEEN int8send(?) AND int8send(?) ORDER BY 1 DESC LIMIT 1"
+                    .formatted(new TombstoneTable(table.schemaVersion()).getName()),
+                row -> Longs.fromByteArray(row.getBytes(1)),
+                minKey,
+                maxKey)
+            .orElse(0L);
+    return Math.max(rowKey, deletedKey);
   }
 }

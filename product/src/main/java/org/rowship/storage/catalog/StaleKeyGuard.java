@@ -4,25 +4,32 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlTemplate;
 
 /**
  * After a restore, {@code nextval} repeats the keys that were issued after the backup until the
- * sequence is advanced. A write of such a key to a unique column advances it, and fails so that it
- * is retried.
+ * sequence is advanced. The first write of a key advances it, and a write of such a key fails so
+ * that it is retried. A write is exempt if its value or its row has existed here.
  */
 final class StaleKeyGuard {
-  private static final Map<String, String> FUNCTIONS_BY_TYPE =
-      Map.of("int8", "is_stale_key", "text", "has_stale_suffix", "varchar", "has_stale_suffix");
+  /** The first function is inlined, and excludes most values. */
+  private record Functions(String filter, String check) {}
 
-  private static final String CHECK =
+  private static final Functions TEXT_FUNCTIONS =
+      new Functions("may_have_stale_suffix", "has_stale_suffix");
+
+  private static final Map<String, Functions> FUNCTIONS_BY_TYPE =
+      Map.of(
+          "int8", new Functions("may_be_stale_key", "is_stale_key"),
+          "text", TEXT_FUNCTIONS,
+          "varchar", TEXT_FUNCTIONS);
+
+  private static final String GUARDED_COLUMNS =
       """
-      IF (OLD.%1$s IS NULL OR NEW.%1$s OPERATOR(pg_catalog.<>) OLD.%1$s) AND rowship.%6$s(NEW.%1$s, %4$s, %5$s) THEN
-        IF NOT EXISTS (SELECT FROM %2$s t WHERE t.%1$s OPERATOR(pg_catalog.=) NEW.%1$s) THEN
-          RAISE serialization_failure USING MESSAGE = %3$s, HINT = 'The sequence has been advanced. Draw a new key, and repeat the transaction.';
-        END IF;
-      END IF;
+      SELECT attname FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+      WHERE attrelid = ?::regclass AND (attidentity <> '' OR rowship.format_nextval_default(adbin) IS NOT NULL
+        OR EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique AND attnum = ANY (indkey)))
       """;
 
   private StaleKeyGuard() {}
@@ -32,30 +39,24 @@ final class StaleKeyGuard {
     if (table.isInternal()) {
       return "";
     }
-    List<String> uniqueColumnNames =
-        Sql.query(
-            connection,
-            "SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = ?::regclass AND indisunique",
-            row -> row.getString(1),
-            table.name());
-    String checks =
-        table.schemaVersion().getColumns().stream()
-            .filter(
-                column ->
-                    uniqueColumnNames.contains(column.name())
-                        && FUNCTIONS_BY_TYPE.containsKey(column.baseType()))
-            .map(
-                column ->
-                    CHECK.formatted(
-                        column.getQuotedName(),
-                        table.name(),
-                        Sql.quoteLiteral(
-                            "the key %s of %s comes from a sequence that was restored, and may have been issued before"
-                                .formatted(column.getQuotedName(), table.name())),
-                        Sql.quoteLiteral(table.name()),
-                        Sql.quoteLiteral(column.name()),
-                        FUNCTIONS_BY_TYPE.get(column.baseType())))
-            .collect(Collectors.joining());
-    return checks.isEmpty() ? "" : "IF rowship.may_be_restored() THEN\n" + checks + "END IF;\n";
+    List<String> columnNames = Sql.queryStrings(connection, GUARDED_COLUMNS, table.name());
+    StringBuilder checks = new StringBuilder();
+    for (Column column : table.schemaVersion().getColumns()) {
+      Functions functions = FUNCTIONS_BY_TYPE.get(column.baseType());
+      if (functions != null && columnNames.contains(column.name())) {
+        checks.append(
+            SqlTemplate.render(
+                "capture/stale_key_guard.sql",
+                Map.of(
+                    "column", column.getQuotedName(),
+                    "column_literal", Sql.quoteLiteral(column.name()),
+                    "table", table.name(),
+                    "relation", CaptureTriggers.toRegclass(table.name()),
+                    "filter", functions.filter(),
+                    "check", functions.check(),
+                    "table_id", table.id())));
+      }
+    }
+    return checks.toString();
   }
 }

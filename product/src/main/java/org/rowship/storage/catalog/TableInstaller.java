@@ -59,7 +59,7 @@ public final class TableInstaller {
   /** Enables a table on a running network. The caller must publish or remove its rows. */
   public static Table addTable(Connection connection, TableConfig config, int migrationId)
       throws SQLException {
-    SerialColumns.assignRanges(connection, List.of(config));
+    SequenceModes.assignModes(connection, List.of(config));
     AgentRole.grantAccess(connection, resolveName(connection, config.name()));
     long origin = LocalState.readOrigin(connection);
     return enableTable(connection, config, new ChangeId(origin, 0), migrationId);

@@ -1,0 +1,24 @@
+# Each start is treated as a restore of the sequences (L8, L310)
+
+**Problem.** The key guard ran only after a recognized restore, and ended when the agent started. A snapshot of the disk has no sign of a restore (L8),
+and Hibernate keeps a stale block of keys for as long as it runs (L310).
+
+**Rejected: refuse every key below the incarnation's floor.** Each plain restart would cost Hibernate the rest of each block, and a key that an application had
+stored elsewhere would be refused for good. The [earlier attempt](bug-L310-reserved-keys.md) concluded that the check cannot be narrowed, because `nextval` can precede all of Rowship's code.
+That is true of the exact restored value, but a lower bound suffices.
+
+**Decision.** The agent records each sequence's value once a second. Any backup that has the record has a sequence at or above it, so no value up to it is given again.
+The advance reads how far any sequence has moved beyond its record, and stores that span in a sequence, because its transaction may fail. Only the values between the record and the
+span are stale. The agent keeps those intervals, so a second restart does not release a stale block. A key's default advances the sequences first, and is never refused.
+
+All sequences get one floor: the earlier floor, plus the clock's progress, plus what was drawn. It rises with the time of the restore, also if a sequence is ahead of the clock.
+The token guard uses it to tell which keys no earlier incarnation can have issued.
+
+**Not built.** A login event trigger would spare the `40001` on PostgreSQL 17 and 18 only, and its failure would block all logins.
+
+**Cost.** A direct `nextval` before the advance gets `40001`, also after a plain restart. A crash moves a sequence by 32 values, which looks like as many draws. So a key of another table's sequence can fall into a stale
+interval when it is copied, and `rowship.accept_stale_keys` admits it.
+
+**What remains.** If the clock is set back with the disk, nothing differs from the earlier run. A first `nextval` in the microseconds between the advance's read and its `setval` is missed if no sequence had moved.
+
+**Tests.** `RestoredKeysIT`.

@@ -1,2 +1,0 @@
--- Their signatures change.
-DROP FUNCTION IF EXISTS rowship.get_key_sequences(regclass[]), rowship.find_sequence_obstacles(regclass[]);
