@@ -66,6 +66,11 @@ BEGIN
     DELETE FROM ${tombstones} t WHERE t.ctid = ANY (ARRAY(SELECT CASE WHEN ${outranks_tombstone} THEN d.tid END FROM ${pairs}));
     GET DIAGNOSTICS row_count = ROW_COUNT;
     IF row_count < cardinality(tombstone_tids) THEN
+      IF rowship.returns_version_column() AND EXISTS (SELECT FROM ${pairs} WHERE n.version <= d.version
+          AND NOT rowship.is_own_xmin((SELECT t.xmin FROM ${tombstones} t WHERE t.ctid = d.tid))) THEN
+        RAISE serialization_failure USING HINT = 'Repeat the transaction.',
+          MESSAGE = format('a concurrent transaction has deleted the key in %s, so the returned _version would be too low', ${relation});
+      END IF;
       ${restamp}
     END IF;
     EXIT inserts;

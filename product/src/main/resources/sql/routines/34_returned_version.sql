@@ -13,6 +13,9 @@ RETURN CASE WHEN starts_with(current_setting('rowship.version_statement', true),
   ELSE set_config('rowship.version_statement',
     timestamptz_send(statement_timestamp())::text || ((current_query() COLLATE "C" ~* '[[:<:]]_version') IS TRUE)::text, true) END LIKE '%true';
 
+CREATE OR REPLACE FUNCTION rowship.returns_version_column() RETURNS boolean LANGUAGE sql
+RETURN current_query() COLLATE "C" ~* '[[:<:]]returning[[:>:]][^;]*[[:<:]]_version[[:>:]]';
+
 -- Returns whether a row with a new key should look for a row of that key whose delete has no visible tombstone yet. marks_name is
 -- the table's setting of 32_delete_order.sql. The lookup takes a predicate lock, which makes writers of different keys fail.
 CREATE OR REPLACE FUNCTION rowship.needs_freed_key_lookup(is_key_update boolean, marks_name text) RETURNS boolean LANGUAGE sql
@@ -20,4 +23,4 @@ RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable'
   THEN (is_key_update OR current_setting(marks_name, true) <> '') AND rowship.names_version_column()
   ELSE is_key_update OR current_setting(marks_name, true) <> '' OR rowship.names_version_column() END;
 
-REVOKE ALL ON FUNCTION rowship.is_nested_statement, rowship.names_version_column, rowship.needs_freed_key_lookup FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.is_nested_statement, rowship.names_version_column, rowship.returns_version_column, rowship.needs_freed_key_lookup FROM PUBLIC;

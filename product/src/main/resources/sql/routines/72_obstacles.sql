@@ -166,6 +166,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
     FROM rowship.get_sequence_uses(tables), LATERAL (SELECT lower(relname) FROM pg_class WHERE oid = sequence) s (word) JOIN word USING (word)
     WHERE mode <> 'local'
     UNION
+    -- A parsed body has its columns in a USING list, which find_stamp_joins checks.
+    SELECT oid, format('has a NATURAL JOIN, which also compares the stamp columns of %s; use JOIN ... USING', string_agg(relation::text, ' and ' ORDER BY relation::text))
+    FROM routine JOIN usage USING (oid) WHERE body ~ '\mnatural\s+(\w+\s+){0,2}join\M' AND relation = ANY (tables) GROUP BY oid
+    UNION
     SELECT oid, format('uses %s, whose queries omit a child table after NO INHERIT', relation)
     FROM usage JOIN pg_inherits ON inhparent = relation WHERE ARRAY[inhrelid, inhparent]::regclass[] && tables AND pg_partition_root(inhrelid) IS NULL)
   SELECT format('check the function %s: it %s', oid::regprocedure, string_agg(cause, ', and ' ORDER BY cause)) FROM finding GROUP BY oid;
@@ -196,9 +200,42 @@ RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANG
   WHERE k.source IS NULL;
 $$;
 
+-- Names the views and parsed functions that were created with a NATURAL JOIN after their tables got the stamp columns.
+CREATE OR REPLACE FUNCTION rowship.find_stamp_joins(tables regclass[]) RETURNS SETOF text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT DISTINCT format('%s joins tables by their stamp columns, as a NATURAL JOIN does, and so finds no rows; create it again with JOIN ... USING',
+    coalesce('the view ' || ev_class::regclass, 'the function ' || p.oid::regprocedure))
+  FROM pg_attribute JOIN pg_depend ON (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
+    LEFT JOIN pg_rewrite r ON (classid, objid) = (r.tableoid, r.oid) LEFT JOIN pg_proc p ON (classid, objid) = (p.tableoid, p.oid)
+  WHERE attrelid = ANY (tables) AND attname = '_origin_counter' AND coalesce(ev_action, prosqlbody)::text ~ ':usingClause [(][^)]*"_origin_counter"';
+$$;
+
+-- Names the unique columns of referenced tables that PostgreSQL treats as keys, though no foreign key references them.
+-- With the stamp trigger, it locks a row by the UPDATE's SET list instead of by the changed values.
+CREATE OR REPLACE FUNCTION rowship.find_key_lock_columns(tables regclass[]) RETURNS SETOF text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT DISTINCT format('%s.%I', indrelid::regclass, attname)
+  FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1])
+  WHERE indrelid = ANY (tables) AND indisunique AND NOT indisprimary AND indpred IS NULL AND indexprs IS NULL
+    AND indrelid IN (SELECT confrelid FROM pg_constraint WHERE contype = 'f')
+    AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND confrelid = indrelid AND attnum = ANY (confkey));
+$$;
+
 CREATE OR REPLACE FUNCTION rowship.find_warnings(tables regclass[]) RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT rowship.find_function_warnings(tables)
+  UNION
+  SELECT rowship.find_stamp_joins(tables)
+  UNION
+  SELECT format('the keys in %s exceed JavaScript''s safe integers (2^53) at each office with an ID above 3; '
+      'pass them to JavaScript as strings, or declare their sequences ''rowship: 32-bit''',
+    string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name))
+  FROM rowship.get_global_key_columns(tables) JOIN pg_attribute ON attrelid = relation AND attname = column_name JOIN pg_type t ON t.oid = atttypid
+  WHERE source IS NULL AND typcategory = 'N' AND relation = ANY (tables) AND relation NOT IN (SELECT relation FROM rowship.replicated_table) HAVING count(*) > 0
+  UNION
+  SELECT format('an UPDATE that assigns %s waits for open inserts of the row''s children and can deadlock with them, also if the value is unchanged; '
+    'assign only changed columns, or give its unique index the predicate IS NOT NULL', key_column)
+  FROM rowship.find_key_lock_columns(tables) key_column
   UNION
   SELECT format('the sequence %s has the name that Hibernate uses for %s, so each office gets its own range of 64-bit values; if it feeds no replicated key, run %s',
     sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name), rowship.format_declaration(sequence, 'local'))

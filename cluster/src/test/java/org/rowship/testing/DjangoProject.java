@@ -51,11 +51,16 @@ public final class DjangoProject {
         .environment()
         .putAll(
             Map.of(
-                "PYTHONPATH", directory + ":" + System.getenv().getOrDefault("DJANGO_PATH", ""),
-                "DJANGO_SETTINGS_MODULE", "settings",
-                "DATABASE_URL", cluster.getOffice(office).getServer().getApplicationUrl(),
-                "ROWSHIP_DIRECTORY", cluster.getDirectory().toString(),
-                "PATH", directory.resolve("bin") + ":" + System.getenv("PATH")));
+                "PYTHONPATH",
+                directory + ":" + System.getenv().getOrDefault("DJANGO_PATH", ""),
+                "DJANGO_SETTINGS_MODULE",
+                "settings",
+                "DATABASE_URL",
+                cluster.getOffice(office).getServer().getApplicationUrl(),
+                "ROWSHIP_DIRECTORY",
+                cluster.getDirectory().toString(),
+                "PATH",
+                directory.resolve("bin") + ":" + System.getenv("PATH")));
     return CommandResult.runProcess(builder);
   }
 

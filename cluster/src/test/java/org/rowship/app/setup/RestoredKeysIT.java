@@ -169,7 +169,12 @@ final class RestoredKeysIT {
 
   @Test
   void countersAheadOfTheClockGiveNewKeysAfterEachRestore() throws Exception {
-    try (TestCluster office = new TestCluster("head: {id: 1}", "scan: {}", "CREATE SEQUENCE scan_seq; CREATE TABLE scan (id bigint PRIMARY KEY)").start()) {
+    try (TestCluster office =
+        new TestCluster(
+                "head: {id: 1}",
+                "scan: {}",
+                "CREATE SEQUENCE scan_seq; CREATE TABLE scan (id bigint PRIMARY KEY)")
+            .start()) {
       office.executeAsAdmin(
           "head",
           """

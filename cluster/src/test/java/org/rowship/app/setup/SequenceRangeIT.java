@@ -132,7 +132,8 @@ final class SequenceRangeIT {
         "CREATE SEQUENCE ticket_seq; CREATE TABLE ticket (depot text, number bigint, PRIMARY KEY (depot, number))");
     cluster
         .runCommand("table", "add", "ticket", "--assume-current")
-        .assertFailure("ticket_seq may feed").assertFailure("public.ticket.number");
+        .assertFailure("ticket_seq may feed")
+        .assertFailure("public.ticket.number");
     applyMigration("COMMENT ON SEQUENCE ticket_seq IS 'rowship: local'");
     addTables("ticket");
     for (String office : List.of("head", "depot")) {
@@ -331,5 +332,4 @@ final class SequenceRangeIT {
     cluster.execute("depot", "INSERT INTO revinfo VALUES (nextval('hibernate_sequence'))");
     applyMigration("DROP TABLE revinfo; DROP SEQUENCE hibernate_sequence");
   }
-
 }

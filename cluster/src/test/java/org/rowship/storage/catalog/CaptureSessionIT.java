@@ -245,6 +245,26 @@ class CaptureSessionIT {
   }
 
   @Test
+  void returningFailsInsteadOfGivingAVersionThatAConcurrentWriterHasPassed() throws Exception {
+    String statement = "INSERT INTO scan VALUES (6001) RETURNING _version";
+    try (Connection writer = cluster.connect("head");
+        Connection deleter = cluster.connect("head")) {
+      Sql.execute(deleter, "INSERT INTO scan VALUES (6001)");
+      Sql.execute(
+          deleter,
+          "BEGIN; UPDATE scan SET name = 'a' WHERE id = 6001; DELETE FROM scan WHERE id = 6001");
+      int writerPid = Sql.queryInt(writer, "SELECT pg_backend_pid()");
+      FutureTask<Long> insert = new FutureTask<>(() -> Sql.queryLong(writer, statement));
+      new Thread(insert).start();
+      cluster.waitUntilValue("head", "SELECT cardinality(pg_blocking_pids(" + writerPid + "))", 1);
+      Sql.execute(deleter, "COMMIT");
+
+      assertThatThrownBy(insert::get).cause().extracting("SQLState").isEqualTo("40001");
+      assertThat(Sql.queryLong(writer, statement)).isEqualTo(4);
+    }
+  }
+
+  @Test
   void returningGivesTheStoredVersionInAFunctionOfAPlainInsert() throws Exception {
     try (Connection admin = cluster.connectAsAdmin("head")) {
       Sql.execute(

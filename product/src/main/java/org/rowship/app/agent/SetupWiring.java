@@ -32,9 +32,11 @@ final class SetupWiring {
     office.scheduler.schedule(
         "database-properties", PROPERTY_INTERVAL, DatabaseProperties::synchronizeProperties);
     office.scheduler.schedule(
-        "directory-time", PROPERTY_INTERVAL, 
+        "directory-time",
+        PROPERTY_INTERVAL,
         connection -> Sql.call(connection, "SELECT rowship.record_directory_time()"));
-    office.scheduler.schedule("sequence-positions", POSITION_INTERVAL, SequenceModes::recordPositions);
+    office.scheduler.schedule(
+        "sequence-positions", POSITION_INTERVAL, SequenceModes::recordPositions);
     engine.setEnrolmentHandler(
         EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
   }

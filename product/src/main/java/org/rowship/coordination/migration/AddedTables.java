@@ -37,12 +37,16 @@ final class AddedTables {
           "generation expressions", Pattern.compile(" GENERATED AS .*"),
           "partition bounds", Pattern.compile("^a table .*"));
 
-  /** An entry among the digests, because an office of format 3 relays only the fields that it knows. */
+  /**
+   * An entry among the digests, because an office of format 3 relays only the fields that it knows.
+   */
   private static final String SEQUENCE_MODES_KEY = "sequence modes";
 
   private AddedTables() {}
 
-  /** Returns the digests of {@code tables} and the modes of the sequences, for the other offices. */
+  /**
+   * Returns the digests of {@code tables} and the modes of the sequences, for the other offices.
+   */
   static Map<String, String> describeTables(Connection connection, List<TableConfig> tables)
       throws SQLException {
     Map<String, String> entries = readDigests(connection, tables);

@@ -15,8 +15,8 @@ import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 
 /**
- * Keeps {@code rowship.next_key()} and the ranged sequences above the keys that come back after a restore or a rebuild. The
- * clock does the same offline, but it can be wrong.
+ * Keeps {@code rowship.next_key()} and the ranged sequences above the keys that come back after a
+ * restore or a rebuild. The clock does the same offline, but it can be wrong.
  */
 public final class KeyCounter {
   private static final int COUNTER_BITS = 51;
@@ -58,9 +58,12 @@ public final class KeyCounter {
     Map<Table, Long> rangeKeys = new HashMap<>();
     for (Table table : catalog.getTables()) {
       // The keys of internal tables include hashes.
-      if (table.schemaVersion().keyColumns().get(0).baseType().equals("int8") && !table.isInternal()) {
+      if (table.schemaVersion().keyColumns().get(0).baseType().equals("int8")
+          && !table.isInternal()) {
         long rangeStart = firstKey + RANGE_START;
-        maxKey = Math.max(maxKey, findMaxKey(connection, table, firstKey, firstKey + MAX_FOLLOWED_NEXT_KEY));
+        maxKey =
+            Math.max(
+                maxKey, findMaxKey(connection, table, firstKey, firstKey + MAX_FOLLOWED_NEXT_KEY));
         long rangeKey = findMaxKey(connection, table, rangeStart, firstKey + MAX_FOLLOWED_COUNTER);
         if (rangeKey > 0) {
           rangeKeys.put(table, rangeKey);
@@ -84,7 +87,9 @@ public final class KeyCounter {
     }
   }
 
-  /** Returns the highest key of a row or a tombstone from {@code minKey} to {@code maxKey}, or 0. */
+  /**
+   * Returns the highest key of a row or a tombstone from {@code minKey} to {@code maxKey}, or 0.
+   */
   private static long findMaxKey(Connection connection, Table table, long minKey, long maxKey)
       throws SQLException {
     long rowKey =

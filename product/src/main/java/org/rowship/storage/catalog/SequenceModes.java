@@ -92,9 +92,10 @@ public final class SequenceModes {
     Sql.call(connection, "SELECT rowship.record_sequence_positions()");
   }
 
-  /** Raises the ranged sequence of each table's first key column above its value in {@code keys}. */
-  public static void raiseRanges(Connection connection, Map<Table, Long> keys)
-      throws SQLException {
+  /**
+   * Raises the ranged sequence of each table's first key column above its value in {@code keys}.
+   */
+  public static void raiseRanges(Connection connection, Map<Table, Long> keys) throws SQLException {
     Sql.call(
         connection,
         """

@@ -94,7 +94,11 @@ public final class SerialColumns {
   private static final String SET_ALWAYS = "SET GENERATED ALWAYS";
 
   private record SerialKey(
-      String column, String restoreAction, String sequence, @Nullable String mode, boolean isWide) {}
+      String column,
+      String restoreAction,
+      String sequence,
+      @Nullable String mode,
+      boolean isWide) {}
 
   private record AdaptedColumn(
       String name, String restoreAction, @Nullable String sequence, long originalValue) {}

@@ -1,0 +1,31 @@
+# What replication changes for an application, and no design removes (D7, F4, W5, W12, D10)
+
+## Keys above 2^53 (D7)
+
+53 bits less 12 for the office leave 41. A clock that lasts 70 years then counts 1,000 a second, which one bulk insert exceeds, and the clock is what keeps keys unique after a restore.
+A smaller field for the office would not change the keys that existing networks have. So the default stays at 64 bits, and set-up names the columns.
+The mode [`32-bit`](sequence-modes.md) is the remedy for a client that cannot use strings.
+
+## NATURAL JOIN (F4)
+
+PostgreSQL has no hidden columns, and joins by every common name. Other names for each table's stamp would break the documented `_version`, and a self-join.
+A [separate table for stamps](stamp-placement.md) was rejected for its cost. A view stores its `USING` list, so an existing one is safe, which the test shows.
+Set-up searches the text of functions, and `doctor` the parse trees of later views. Nothing can see a client's queries.
+
+## An unchanged unique column (W5)
+
+With any `BEFORE UPDATE` row trigger, PostgreSQL chooses the row lock from the `SET` list. [No stamp works without one](bug-W5-refused-statements.md). But only a unique index without a predicate
+counts as a key. `WHERE true` does not help, and `WHERE code IS NOT NULL` does. Set-up cannot make that change itself, because `ON CONFLICT (code)` would fail. It names the columns.
+
+## A returned version that is too low (W12)
+
+The stamp is computed before the insert waits for a concurrent delete. If the client's statement returns `_version` by name, capture now raises `40001` instead of correcting it.
+`RETURNING *` is exempt, because ordinary upserts would fail for a column that they ignore. If the deleting statement itself calls the insert, each retry would fail too. That insert cannot see the deleted row,
+and keeping each deleted row's version in a setting would be quadratic.
+
+## lastval (D10)
+
+The triggers restored it only for privileged roles, through a function with a `SET` clause and an exception for each row, which cost 12 µs. The code is now inlined, and raises no exception for an ordinary key.
+A second `setval` with `is_called = false` hides the value from other sessions, and leaves the session's own.
+
+**Tests.** `SetupWarningsIT` and `CaptureSessionIT`.
