@@ -31,8 +31,8 @@ The halt is the existing one of a clone, so `office recover` ends it. It also wo
 | Halt on a database that the agent has left for a higher timeline | Chosen. A backup has other files, and a rewound server another timeline. A `chown` of the old data directory defeats it |
 | Make the old primary read-only | The agent's role cannot alter the database, and a check in the stamp trigger would cost each write. Each halt suspends the tokens instead, which costs nothing |
 
-`wait` now needs a new connection that finds the agent's own backend. Before, a refused connection counted as a pass. The price is that `wait` does
-not pass while `max_connections` is used up at an office.
+`wait` now needs a new connection that finds the agent's own backend. Before, a refused connection counted as a pass. The first version therefore did
+not pass while `max_connections` was used up, which `OrdinaryServerIT` caught. That refusal now counts as a pass if the agent's own server is at a limit too.
 
 ## The password of an old backup (C274)
 

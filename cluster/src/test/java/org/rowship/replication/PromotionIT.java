@@ -2,6 +2,7 @@ package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ class PromotionIT {
   void waitIncludesTheEditsOfThePromotedStandby() throws Exception {
     try (TestCluster cluster = startCluster();
         Standby standby = Standby.start(cluster, HUB)) {
-      assertWaitFailsWithoutANewConnection(cluster);
+
       promoteStandby(cluster, standby);
       cluster.runCommand("wait", "--timeout", "2m").assertSuccess();
       assertThat(cluster.queryStrings("head", "TABLE item")).containsExactly("1");
@@ -63,7 +64,7 @@ class PromotionIT {
           Connection newClaim = newPrimary.connect()) {
         assertThat(newPrimary.bindTo(oldClaim).checkUrlTarget(tasks).isPromoted()).isTrue();
         assertThat(newPrimary.bindTo(newClaim).checkUrlTarget(tasks))
-            .isEqualTo(new Database.UrlTarget(false, null));
+            .isEqualTo(new Database.UrlTarget(false, null, false));
         assertThat(oldPrimary.bindTo(newClaim).checkUrlTarget(tasks).fault())
             .contains("another server");
         assertThat(oldPrimary.bindTo(newClaim).checkUrlTarget(tasks).isPromoted())
@@ -80,20 +81,26 @@ class PromotionIT {
     }
   }
 
-  /** A refusal does not show whether the agent's server or a new primary has sent it. */
-  private static void assertWaitFailsWithoutANewConnection(TestCluster cluster) throws Exception {
-    String role =
-        cluster.queryString(
-            HUB,
-            "SELECT relowner::regrole FROM pg_class WHERE oid = 'rowship.local_state'::regclass");
-    cluster.executeAsAdmin(HUB, "ALTER ROLE " + role + " CONNECTION LIMIT 0");
-    Waits.waitUntilAsserted(
-        () -> {
-          CommandResult result = cluster.runCommand("wait", "--timeout", "2s");
-          assertThat(result.stdout() + result.stderr()).contains("may write to another server");
-          assertThat(result.exitCode()).isEqualTo(1);
-        });
-    cluster.executeAsAdmin(HUB, "ALTER ROLE " + role + " CONNECTION LIMIT -1");
+  /** The agent moves to the copy only if it needs another connection, so either result is right. */
+  @Test
+  void waitDoesNotPassWithoutTheEditsOfACopyOnTheSameTimeline() throws Exception {
+    try (TestCluster cluster = startCluster();
+        Standby standby = Standby.start(cluster, HUB)) {
+      preferStandby(cluster, standby);
+      standby.server().process().stop("INT", TestCluster.TIMEOUT);
+      Files.delete(standby.server().dataDirectory().resolve("standby.signal"));
+      standby.server().start(ImmutableMap.of("include", "primary.conf"));
+      insertItem(standby);
+      Waits.waitUntilAsserted(
+          () -> {
+            CommandResult result = cluster.runCommand("wait", "--timeout", "2s");
+            if (result.exitCode() == 0) {
+              assertThat(cluster.queryStrings("head", "TABLE item")).containsExactly("1");
+            } else {
+              assertThat(result.stdout() + result.stderr()).contains("leads to another server");
+            }
+          });
+    }
   }
 
   private static TestCluster startCluster() throws Exception {
@@ -108,6 +115,21 @@ class PromotionIT {
    * Gives the agent a URL that prefers the standby once it is writable, and inserts a row there.
    */
   private static void promoteStandby(TestCluster cluster, Standby standby) throws Exception {
+    preferStandby(cluster, standby);
+    try (Connection connection = new Database(standby.server().getAdminUrl()).connect()) {
+      assertThat(Sql.queryBoolean(connection, "SELECT pg_promote(true, 120)")).isTrue();
+    }
+    insertItem(standby);
+  }
+
+  private static void insertItem(Standby standby) throws Exception {
+    try (Connection connection = new Database(standby.server().getAdminUrl()).connect()) {
+      Sql.execute(connection, "INSERT INTO public.item VALUES (1)");
+    }
+  }
+
+  /** Makes the agent's URL lead to {@code standby} once that is a primary, and lets it catch up. */
+  private static void preferStandby(TestCluster cluster, Standby standby) throws Exception {
     Path file = cluster.getOffice(HUB).getDirectory().resolve("office.yaml");
     String hosts =
         getAddress(standby.server()) + "," + getAddress(cluster.getOffice(HUB).getServer());
@@ -130,8 +152,6 @@ class PromotionIT {
                       Sql.queryBoolean(
                           connection, "SELECT pg_last_wal_replay_lsn() >= ?::pg_lsn", position))
                   .isTrue());
-      assertThat(Sql.queryBoolean(connection, "SELECT pg_promote(true, 120)")).isTrue();
-      Sql.execute(connection, "INSERT INTO public.item VALUES (1)");
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.rowship.coordination.recovery.LocationGuard;
+import org.rowship.operations.status.DatabaseProbes;
 import org.rowship.platform.database.Database;
 
 /**
@@ -50,7 +51,9 @@ final class ServerCheck {
         office.pool.run(connection -> LocationGuard.haltFormerPrimary(connection, office.officeId));
         throw new SQLException(
             "the database URL now leads to another primary, as after the promotion of a standby");
-      } else if (target.fault() == null) {
+      } else if (target.fault() == null
+          || (target.isAtLimit() && office.pool.call(DatabaseProbes::isAtConnectionLimit))) {
+        // A refusal that the agent's own server would send too is no sign of another one.
         faults = List.of();
         check.complete(null);
       } else {

@@ -34,6 +34,11 @@ public final class DatabaseProbes {
 
   private DatabaseProbes() {}
 
+  /** Returns whether this server has no connection left for the agent. */
+  public static boolean isAtConnectionLimit(Connection connection) throws SQLException {
+    return !Sql.queryStrings(connection, REACHED_CONNECTION_LIMITS).isEmpty();
+  }
+
   /** The result is empty if the agent has no valid replication slot. */
   public static Optional<Long> readRetainedWalBytes(Connection connection) throws SQLException {
     return Sql.queryLongs(

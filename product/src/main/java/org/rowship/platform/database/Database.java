@@ -94,8 +94,9 @@ public final class Database {
    *
    * @param isPromoted whether it is a primary on a higher timeline than the bound server
    * @param fault null if it is the bound server
+   * @param isAtLimit whether it has refused the connection because it has too many
    */
-  public record UrlTarget(boolean isPromoted, @Nullable String fault) {}
+  public record UrlTarget(boolean isPromoted, @Nullable String fault, boolean isAtLimit) {}
 
   private final String url;
   private final DatabaseUrl parsedUrl;
@@ -206,13 +207,17 @@ public final class Database {
         new Database(url, parsedUrl, null, UNKNOWN_TIMELINE)
             .open(SERVER_CHECK_PROPERTIES, opened -> registerAbort(opened, tasks))) {
       if (Objects.requireNonNull(requiredBackend).isRunning(connection)) {
-        return new UrlTarget(false, null);
+        return new UrlTarget(false, null, false);
       }
       return new UrlTarget(
           boundTimeline != UNKNOWN_TIMELINE && readTimeline(connection) > boundTimeline,
-          "the database URL leads to another server now; correct the URL, or stop the server that is no longer in use");
+          "the database URL leads to another server now; correct the URL, or stop the server that is no longer in use",
+          false);
     } catch (SQLException e) {
-      return new UrlTarget(false, "a new connection to the database URL fails: " + e.getMessage());
+      return new UrlTarget(
+          false,
+          "a new connection to the database URL fails: " + e.getMessage(),
+          SqlStates.hasState(e, SqlStates.TOO_MANY_CONNECTIONS));
     }
   }
 
