@@ -14,3 +14,9 @@ the migrations that create them. Trying the scripts: `join` is a superuser.
 
 **Limit.** `CreatedRelations` reads unquoted names of tables, indexes, views and sequences. For another existing object, `status` names the
 failing migration, and it runs once that object is dropped. That stays open as C101, with the case `adoption_with_quoted_table`.
+
+## Quoted names
+
+`CreatedRelations` now reads tokens, so it finds quoted names, and also types, domains, collations and schemas. A history that creates only
+functions, triggers or constraints, or only alters local tables, is still replayed. A function's name does not identify it, and skipping migrations that
+the database lacks would be worse than a replay that fails and names the object.

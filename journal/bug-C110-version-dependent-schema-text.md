@@ -14,3 +14,9 @@ a column named `order`. A server before version 17 gets the dump without `MAINTA
 
 **Open.** By reading, the ID of a table or schema version is a hash of the printed name of the table or type, so those names must still
 be printed equally. Another ID would break the networks that already run on version 16 or later. The case is `keyword_table_name`.
+
+## Tables, types and schemas
+
+Set-up, `table add` and migrations now refuse such a name, also in a network with one PostgreSQL version: an upgrade of one office's server would
+change the printed name, and with it the ID of a schema version. `doctor` names an existing one. The test is
+`MigrationReplayIT.refusesToAddATableThatPostgresVersionsNameDifferently`.

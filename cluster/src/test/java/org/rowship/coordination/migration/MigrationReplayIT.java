@@ -103,7 +103,6 @@ final class MigrationReplayIT {
           ALTER TABLE item ADD days date[] DEFAULT '{today}'; ALTER TABLE archive ADD CHECK (id > 0) NOT VALID | must be a constant
           ALTER TABLE claim RENAME TO "system_user" | keyword only from PostgreSQL 16
           PREPARE probe AS SELECT 1 | is not accepted
-          DO 'BEGIN CREATE INDEX ON item (weight); PERFORM FROM archive; END' | It ran this DDL:
           DO $$ DECLARE code text; BEGIN FOR code IN SELECT weight FROM archive WHERE id < 0 LOOP EXECUTE code; END LOOP; END $$ | reads a local table
           DO $$ BEGIN EXECUTE 'DELETE FROM item WHERE false'; END $$ | changes rows, a sequence or a role
           DO $$ BEGIN EXECUTE 'CREATE TABLE note (); TRUNCATE archive'; END $$ | changes rows, a sequence or a role
@@ -287,6 +286,14 @@ final class MigrationReplayIT {
         .containsExactly("35");
     cluster.execute("depot-1", "DROP FUNCTION copy_scan CASCADE; DELETE FROM scan WHERE id = 35");
     waitUntilEqual("scan");
+  }
+
+  @Test
+  void printsTheDdlOfARefusedBlock() throws Exception {
+    String ddl = "CREATE INDEX -- By weight\n  ON item (weight);\n";
+    cluster
+        .applyMigration("DO 'BEGIN " + ddl + "PERFORM FROM archive; END'")
+        .assertFailure("It ran this DDL:\n" + ddl);
   }
 
   @Test

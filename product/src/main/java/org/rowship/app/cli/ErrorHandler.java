@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.postgresql.util.ServerErrorMessage;
+import org.rowship.coordination.migration.BlockRefusedException;
 import org.rowship.platform.database.SqlStates;
 import picocli.CommandLine;
 import picocli.CommandLine.IExecutionExceptionHandler;
@@ -28,6 +29,9 @@ final class ErrorHandler implements IExecutionExceptionHandler, IParameterExcept
       Exception exception, CommandLine commandLine, ParseResult parseResult) {
     Throwable cause = unwrapCause(exception);
     commandLine.getErr().println("rowship: " + describeError(cause));
+    if (cause instanceof BlockRefusedException refusal) {
+      commandLine.getErr().printf("%s", refusal.getDdl()).flush();
+    }
     if (isBug(cause) || System.getenv("ROWSHIP_DEBUG") != null) {
       exception.printStackTrace(commandLine.getErr());
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
@@ -194,12 +195,13 @@ final class BlockFlattener {
     return new Execution(events, accesses);
   }
 
-  private IllegalArgumentException createRefusal(String cause) {
-    return new IllegalArgumentException(
-        "%s %s\nA block or a call runs only at the head office, and the other offices get its DDL. Write its other statements outside it.%s"
+  private BlockRefusedException createRefusal(String cause) {
+    return new BlockRefusedException(
+        "%s %s. A block or a call runs only at the head office, and the other offices get its DDL, so write its other statements outside it.%s"
             .formatted(
                 ScriptChecks.abbreviateStatement(block),
                 cause,
-                statements.isEmpty() ? "" : " It ran this DDL:\n" + String.join("\n", statements)));
+                statements.isEmpty() ? "" : " It ran this DDL:"),
+        statements.stream().map(statement -> statement + "\n").collect(Collectors.joining()));
   }
 }
