@@ -45,3 +45,29 @@ need the migration.
 
 **Cost.** An office that was down during `table add`, has rows in that table, and cannot reach an office that it must ask, has an empty table
 until that office answers or an operator runs `office adopt`.
+
+## A restore to before the removal (L102)
+
+A snapshot has only the tables that still replicate. [Two earlier attempts](bug-L102-restore-before-table-remove.md) failed: the log
+can have a gap before the removal, and a neighbor's plain table can have local edits. The removal now has a digest of the head office's
+rows. An office that lacks earlier changes compares its table with it, and copies a neighbor's plain table only if that still matches.
+
+| Option | Why not |
+|---|---|
+| Keep a copy of each removed table | It doubles the table, and defeats an erasure. Any expiry leaves the same remainder |
+| Rename the stale table | A later `DROP TABLE` migration, which is the usual reason why no neighbor has the rows, would then fail and stop replication |
+
+**Impossible remainder.** After the removal the rows are local data. If each neighbor has changed them, no database has their state at the
+removal, and copying one neighbor's would spread that office's local edits. The office then keeps its rows, and `status` and `wait` name the table.
+
+**Cost.** The head office reads the whole table once, under a `SHARE` lock, while it is read-only anyway.
+
+## Subscribers (W14)
+
+The publisher cannot see a subscriber's columns, which was the [reason not to refuse](bug-W14-existing-subscriber.md). A comment on the
+publication now declares them. It is stored per office, so it needs no option in the migration. The refusal applies only if the database
+has a foreign slot of `pgoutput`; without one, no subscriber can stop.
+
+A standby's logical slot is invisible at the primary, except as the `catalog_xmin` that its feedback gives the physical slot. That now
+counts as a slot that could decode a filler row. **Impossible remainder:** a standby without a physical slot or without
+`hot_standby_feedback`, and the time until its first feedback. The primary gets no sign of such a slot.

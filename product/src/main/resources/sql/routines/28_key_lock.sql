@@ -21,12 +21,13 @@ BEGIN
     WHERE g.tgrelid = ANY (relations) AND g.tgenabled IN ('A', 'R') AND s.nspname NOT IN ('rowship', 'rowship_shadow'));
 END $$;
 
--- Returns the tables that belong in decoded_table, because a logical slot needs no publication.
+-- Returns the tables that belong in decoded_table, because a logical slot needs no publication. A standby's logical slots
+-- show here only as the catalog_xmin of its physical slot.
 CREATE OR REPLACE FUNCTION rowship.find_decoded_tables() RETURNS SETOF regclass LANGUAGE sql STABLE AS $$
   SELECT relation FROM rowship.replicated_table JOIN pg_catalog.pg_class c ON c.oid = relation
   WHERE relkind = 'r' AND relnamespace <> 'rowship'::regnamespace AND EXISTS (
     SELECT FROM pg_catalog.pg_replication_slots WHERE database = pg_catalog.current_database() AND plugin <> 'pgoutput'
-      AND slot_name IS DISTINCT FROM (SELECT s.slot_name FROM rowship.local_state s));
+      AND slot_name IS DISTINCT FROM (SELECT s.slot_name FROM rowship.local_state s) OR slot_type = 'physical' AND catalog_xmin IS NOT NULL);
 $$;
 
 -- Returns whether a filler row could be refused or observed. A concurrent index build waits for all writers before its

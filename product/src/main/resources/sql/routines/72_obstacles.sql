@@ -249,11 +249,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     AND coalesce(pg_partition_root(conrelid), conrelid) = ANY (tables) AND coalesce(pg_partition_root(confrelid), confrelid) <> ALL (tables)
   UNION
   SELECT format('the publication %I will also send the stamp columns of %s, which stops a subscriber that lacks them; '
-    'first add them there, or give the publication a column list', pubname, relation)
-  FROM unnest(tables) relation, rowship.get_table_tree(relation) member, pg_publication p
-  WHERE relation NOT IN (SELECT t.relation FROM rowship.replicated_table t) AND (pubinsert OR pubupdate) AND (puballtables
-    OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = member AND prattrs IS NULL)
-    OR EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid WHERE pnpubid = p.oid AND c.oid = member))
+    'add them there, or give the publication a column list', pubname, relation)
+  FROM rowship.find_stamp_publications(tables) WHERE NOT has_subscriber
   UNION
   SELECT message FROM rowship.find_implied_references(tables);
 $$;

@@ -8,6 +8,7 @@ import org.rowship.app.console.TokenEndpoints;
 import org.rowship.app.extension.Extension;
 import org.rowship.coordination.adoption.PendingPublications;
 import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.coordination.migration.RemovedRows;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.coordination.upgrade.ReleaseExchange;
 import org.rowship.operations.antientropy.AntiEntropy;
@@ -105,6 +106,7 @@ final class Operations implements AutoCloseable {
                     || office.withheldSegments.isPending()
                     || pool.call(PendingPublications::hasPendingRows),
             () -> pool.call(DatabaseProbes::hasUnadoptedRows),
+            () -> pool.call(RemovedRows::describeStaleTables),
             () ->
                 pool.call(
                     connection ->

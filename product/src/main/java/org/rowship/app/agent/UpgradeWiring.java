@@ -5,6 +5,7 @@ import java.util.stream.Collectors;
 import org.rowship.coordination.migration.FirstRunProof;
 import org.rowship.coordination.migration.MigrationRecovery;
 import org.rowship.coordination.migration.MigrationService;
+import org.rowship.coordination.migration.RemovedRowExchange;
 import org.rowship.coordination.migration.TableDrain;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.operations.convergence.Convergence;
@@ -30,6 +31,7 @@ final class UpgradeWiring {
             engine.snapshots.maintenance::isMergeFinishing,
             lossProbe,
             new FirstRunProof(engine, tokens::getOwnChangeReport),
+            new RemovedRowExchange(engine, rpc, office.pool),
             office.tasks)
         .start(rpc, office.scheduler, new MigrationRecovery(engine, office.log, office.marks));
     if (engine.isHeadOffice()) {

@@ -21,6 +21,7 @@ import org.rowship.storage.catalog.SchemaVersionStep;
  *     they may violate its constraints or belong to a table that it removes
  * @param runningOrigins see {@link FirstRunProof}; null if an office before format 4 issued or
  *     relayed the migration
+ * @param removedDigests by table ID, see {@link RemovedRows}; null in the same case
  * @param addedTableDigests see {@link AddedTables}; null if an office before format 3 issued or
  *     relayed the migration
  * @param newPartitions null in the same case
@@ -36,6 +37,7 @@ public record Migration(
     @JsonProperty("head_knowledge") VersionVector headVersionVector,
     boolean addsConstraints,
     @Nullable Set<Long> runningOrigins,
+    @Nullable Map<Integer, String> removedDigests,
     @Nullable Map<String, String> addedTableDigests,
     @Nullable List<NewPartitions.Partition> newPartitions,
     @Nullable Map<Integer, ConstraintNames.Effect> constraintEffects) {
@@ -47,6 +49,10 @@ public record Migration(
       }
     }
     return null;
+  }
+
+  @Nullable String findRemovedDigest(int tableId) {
+    return removedDigests == null ? null : removedDigests.get(tableId);
   }
 
   /** Returns whether it changes the replicated tables or their columns. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rowship.platform.config.Json;
@@ -113,6 +114,11 @@ public final class MigrationIssuer {
           "this office has not finished the earlier migrations; see 'rowship schema list'");
     }
     precondition.check(connection, change, transaction.getCatalog());
+    Map<Integer, String> removedDigests =
+        options.isDryRun()
+            ? Map.of()
+            : RemovedRows.lockAndDigest(
+                connection, change.findRemovedTables(connection, transaction.getCatalog()));
     int version = MigrationStore.readLastVersion(connection) + 1;
     int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
     // Dynamic SQL need not name its tables.
@@ -146,6 +152,7 @@ public final class MigrationIssuer {
             change.addedTables().isEmpty()
                 ? Set.of()
                 : MigrationStore.readRunningOrigins(connection),
+            removedDigests,
             AddedTables.describeTables(connection, change.addedTables()),
             NewPartitions.readPartitions(connection),
             effect.constraintEffects());

@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.storage.catalog.LockBackoff;
+import org.rowship.storage.catalog.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +52,7 @@ public final class MigrationService {
   private final BooleanSupplier isMergeFinishing;
   private final LossProbe lossProbe;
   private final FirstRunProof firstRunProof;
+  private final RemovedRowExchange removedRows;
   private final TaskGroup tasks;
 
   /** Whether the last attempt that got its locks failed for rows that a change can correct. */
@@ -74,7 +77,9 @@ public final class MigrationService {
       BooleanSupplier isMergeFinishing,
       LossProbe lossProbe,
       FirstRunProof firstRunProof,
+      RemovedRowExchange removedRows,
       TaskGroup tasks) {
+    this.removedRows = removedRows;
     this.firstRunProof = firstRunProof;
     this.lossProbe = lossProbe;
     this.isMergeFinishing = isMergeFinishing;
@@ -122,13 +127,29 @@ public final class MigrationService {
       awaitEarlierChanges(migration, name);
     }
     firstRunProof.awaitProof(pool, migration);
+    List<Table> outdatedTables = fetchRemovedRows(migration);
     Retries retries = new Retries(name);
     Attempt attempt =
         (connection, transaction) ->
-            transaction.replayMigration(migration, mustDeferConstraints(connection), firstRunProof);
+            transaction.replayMigration(migration, mustDeferConstraints(connection), firstRunProof, outdatedTables);
     while (!retries.tryAttempt(attempt)) {
       retries.waitForRetry();
     }
+  }
+
+  /** Returns the tables that {@code migration} removes before they have all earlier changes. */
+  private List<Table> fetchRemovedRows(Migration migration)
+      throws SQLException, InterruptedException {
+    if (!replication.hasRows() || migration.change().removedTables().isEmpty()) {
+      return List.of();
+    }
+    VersionVector applied = replication.getAppliedVersionVector();
+    List<Table> tables =
+        pool.call(connection -> RemovedRows.findOutdatedTables(connection, migration, applied));
+    for (Table table : tables) {
+      removedRows.fetchRows(migration, table);
+    }
+    return tables;
   }
 
   /** Gives way to a new migration, which the snapshot may need or which may drop the constraint. */

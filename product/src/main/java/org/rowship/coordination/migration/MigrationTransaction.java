@@ -97,11 +97,14 @@ final class MigrationTransaction {
 
   /**
    * Runs a migration that the head office has committed. With {@code defersConstraints}, rows that
-   * violate its constraints stay, and those become {@link DeferredConstraints}.
+   * violate its constraints stay, and those become {@link DeferredConstraints}. For {@code outdatedTables}, see {@link RemovedRows}.
    */
-  void replayMigration(Migration migration, boolean defersConstraints, FirstRunProof firstRunProof)
+  void replayMigration(Migration migration, boolean defersConstraints, FirstRunProof firstRunProof, List<Table> outdatedTables)
       throws SQLException {
     DiscardedValues.saveUnseenValues(connection, migration, catalog, officeId);
+    for (Table table : outdatedTables) {
+      RemovedRows.replaceRows(connection, migration, table);
+    }
     TableCopy.Attempt reproduction = currentCopies -> reproduceChange(migration, currentCopies);
     List<TableCopy> copies = List.of();
     if (migration.change().script().isEmpty()) {

@@ -6,8 +6,11 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -45,7 +48,10 @@ public final class Convergence {
   private final Set<Integer> capturedIds = new HashSet<>();
   private final Set<Integer> appliedIds = new HashSet<>();
   private final Set<Integer> repairingIds = new HashSet<>();
-  private final Set<Integer> unadoptedIds = new HashSet<>();
+
+  /** What an operator must do at each office, although it has converged. */
+  private final Map<Integer, String> tasksByOfficeId = new HashMap<>();
+
   private Set<Integer> activeIds = Set.of();
   private VersionVector target = VersionVector.EMPTY;
   private MigrationProgress capturedVersions = MigrationProgress.EMPTY;
@@ -113,21 +119,21 @@ public final class Convergence {
     return convergence.runProbes(timeout, onDelay);
   }
 
-  /** Also fails, without waiting for an operator, if an office has rows that are set aside. */
+  /** Also fails, without waiting for an operator, if an office has rows that are set aside, or a stale removed table. */
   public static Result tryAwaitDelivery(
       AdminClient client, Duration timeout, Consumer<Result> onDelay)
       throws IOException, InterruptedException {
     Convergence convergence = new Convergence(client);
     Result result = convergence.runProbes(timeout, onDelay);
-    if (!result.converged() || convergence.unadoptedIds.isEmpty()) {
+    if (!result.converged() || convergence.tasksByOfficeId.isEmpty()) {
       return result;
     }
     return new Result(
         false,
         result.elapsedSeconds(),
         client.call(StatusService.GET, StatusRequest.ONCE).offices().stream()
-            .filter(office -> convergence.unadoptedIds.contains(office.id()))
-            .map(office -> new Delay(office.name(), DelayText.UNADOPTED_ROWS))
+            .filter(office -> convergence.tasksByOfficeId.containsKey(office.id()))
+            .map(office -> new Delay(office.name(), Objects.requireNonNull(convergence.tasksByOfficeId.get(office.id()))))
             .toList());
   }
 
@@ -188,8 +194,9 @@ public final class Convergence {
       unavailability = null;
       activeIds = result.activeIds();
       repairingIds.addAll(result.repairingIds());
-      unadoptedIds.removeAll(result.doneIds());
-      unadoptedIds.addAll(result.unadoptedIds());
+      tasksByOfficeId.keySet().removeAll(result.doneIds());
+      tasksByOfficeId.putAll(result.listStaleTables());
+      result.unadoptedIds().forEach(id -> tasksByOfficeId.put(id, DelayText.UNADOPTED_ROWS));
       if (captured) {
         appliedIds.addAll(result.doneIds());
         if (!includesMerges && !target.containsAll(result.captured())) {

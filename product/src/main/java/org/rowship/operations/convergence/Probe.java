@@ -1,6 +1,7 @@
 package org.rowship.operations.convergence;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.VersionVector;
@@ -27,6 +28,7 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
    * @param doneIds the offices that have done the step
    * @param repairingIds those of them with an urgent comparison pending
    * @param unadoptedIds those of them with rows that are set aside
+   * @param staleTables for those of them with a stale removed table, its description; null before format 4
    */
   record Result(
       @JsonProperty("sealed") VersionVector captured,
@@ -34,5 +36,10 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
       Set<Integer> activeIds,
       Set<Integer> doneIds,
       Set<Integer> repairingIds,
-      Set<Integer> unadoptedIds) {}
+      Set<Integer> unadoptedIds,
+      @Nullable Map<Integer, String> staleTables) {
+    Map<Integer, String> listStaleTables() {
+      return staleTables == null ? Map.of() : staleTables;
+    }
+  }
 }

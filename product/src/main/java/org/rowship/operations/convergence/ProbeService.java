@@ -16,7 +16,6 @@ import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
-import org.rowship.operations.merge.Merger;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
@@ -36,6 +35,7 @@ public final class ProbeService {
   private final Supplier<CompletableFuture<Boolean>> lossChecks;
   private final RepairCheck repairCheck;
   private final AdoptionCheck adoptionCheck;
+  private final StaleTableCheck staleTableCheck;
   private final MemberReader memberReader;
   private final Supplier<CompletableFuture<Void>> serverChecks;
   private final Supplier<Set<Integer>> unknownDialerIds;
@@ -51,6 +51,12 @@ public final class ProbeService {
   @FunctionalInterface
   public interface AdoptionCheck {
     boolean hasUnadoptedRows() throws SQLException;
+  }
+
+  /** Describes the removed tables that lack changes from before their removal. */
+  @FunctionalInterface
+  public interface StaleTableCheck {
+    List<String> describeStaleTables() throws SQLException;
   }
 
   /** Reads the active offices, including those that the cached topology still lacks. */
@@ -71,12 +77,14 @@ public final class ProbeService {
       Supplier<CompletableFuture<VersionVector>> mergeDrains,
       RepairCheck repairCheck,
       AdoptionCheck adoptionCheck,
+      StaleTableCheck staleTableCheck,
       MemberReader memberReader,
       Supplier<CompletableFuture<Void>> serverChecks,
       Supplier<Set<Integer>> unknownDialerIds,
       TaskGroup tasks) {
     this.unknownDialerIds = unknownDialerIds;
     this.adoptionCheck = adoptionCheck;
+    this.staleTableCheck = staleTableCheck;
     this.memberReader = memberReader;
     this.serverChecks = serverChecks;
     this.mergeDrains = mergeDrains;
@@ -139,6 +147,7 @@ public final class ProbeService {
     private final Set<Integer> doneIds = new HashSet<>();
     private final Set<Integer> repairingIds = new HashSet<>();
     private final Set<Integer> unadoptedIds = new HashSet<>();
+    private final Map<Integer, String> staleTables = new HashMap<>();
     private MigrationProgress versions = MigrationProgress.EMPTY;
     private @Nullable CompletableFuture<Boolean> lossCheck;
     private @Nullable CompletableFuture<VersionVector> merges;
@@ -185,6 +194,9 @@ public final class ProbeService {
         } else if (adoptionCheck.hasUnadoptedRows()) {
           unadoptedIds.add(replication.getOfficeId());
         }
+        staleTableCheck
+            .describeStaleTables()
+            .forEach(cause -> staleTables.putIfAbsent(replication.getOfficeId(), cause));
         if (probe.visitedIds().isEmpty()) {
           memberReader.readActiveOffices().forEach(office -> activeIds.add(office.id()));
         }
@@ -247,6 +259,7 @@ public final class ProbeService {
         doneIds.addAll(result.doneIds());
         repairingIds.addAll(result.repairingIds());
         unadoptedIds.addAll(result.unadoptedIds());
+        staleTables.putAll(result.listStaleTables());
         answeredIds.add(peer.peerId());
       } else if (!peer.connected()) {
         calls.remove(peer.peerId());
@@ -282,7 +295,7 @@ public final class ProbeService {
         replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));
       }
       return new Probe.Result(
-          captured.build(), versions, activeIds, doneIds, repairingIds, unadoptedIds);
+          captured.build(), versions, activeIds, doneIds, repairingIds, unadoptedIds, staleTables);
     }
   }
 }

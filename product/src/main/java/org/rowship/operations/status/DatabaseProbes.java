@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.rowship.coordination.migration.MigrationStore;
+import org.rowship.coordination.migration.RemovedRows;
 import org.rowship.platform.database.Blockers;
 import org.rowship.platform.database.Sql;
 
@@ -101,6 +102,8 @@ public final class DatabaseProbes {
   }
 
   static List<String> findMigrationWaits(Connection connection) throws SQLException {
-    return MigrationStore.readDelays(connection);
+    List<String> causes = new ArrayList<>(MigrationStore.readDelays(connection));
+    causes.addAll(RemovedRows.describeStaleTables(connection));
+    return causes;
   }
 }

@@ -129,6 +129,7 @@ public final class IncompatibilityFinder {
           "SELECT * FROM rowship.find_sequence_obstacles(?::regclass[], is_bound_only => false) ORDER BY 1",
           tables);
     }
+    addIncompatibilitys("SELECT rowship.find_subscriber_obstacles(?::regclass[]), NULL", tables);
     // Renames come last, because the other fixes use the old names.
     addIncompatibilitys(
         "SELECT * FROM rowship.find_table_obstacles(?::regclass[]) ORDER BY fix ~ ' RENAME ', 1",

@@ -74,6 +74,16 @@ public final class SchemaVersionHistory {
         schemaVersionId);
   }
 
+  public static @Nullable DiscardedColumns findDiscardedColumns(
+      Connection connection, int schemaVersionId) throws SQLException {
+    return Sql.queryFirst(
+            connection,
+            "SELECT discarded_columns FROM rowship.earlier_shape WHERE shape_id = ? AND discarded_columns IS NOT NULL",
+            row -> Json.decode(row.getBytes(1), DiscardedColumns.class),
+            schemaVersionId)
+        .orElse(null);
+  }
+
   /** See {@link Catalog#groupByDiscardedColumns}. */
   Map<DiscardedColumns, List<Change>> groupByDiscardedColumns(
       Supplier<Connection> connection, Catalog catalog, List<Change> changes) throws SQLException {

@@ -61,6 +61,14 @@ public final class TableInstaller {
       throws SQLException {
     SequenceModes.assignModes(connection, List.of(config));
     AgentRole.grantAccess(connection, resolveName(connection, config.name()));
+    List<String> obstacles =
+        Sql.queryStrings(
+            connection,
+            "SELECT rowship.find_subscriber_obstacles(ARRAY[?::regclass])",
+            resolveName(connection, config.name()));
+    if (!obstacles.isEmpty()) {
+      throw new IllegalArgumentException(obstacles.get(0));
+    }
     long origin = LocalState.readOrigin(connection);
     return enableTable(connection, config, new ChangeId(origin, 0), migrationId);
   }

@@ -72,6 +72,7 @@ class ConvergenceTest {
               () -> false,
               () -> false,
               List::of,
+              List::of,
               () -> CompletableFuture.completedFuture(null),
               Set::of,
               tasks);
