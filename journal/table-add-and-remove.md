@@ -21,7 +21,8 @@ the head office's agent own the second step: the command first waits for converg
 The old behavior remains as `--discard-late-changes`. It is the only way out if an office's changes of that table can never be applied
 (`BlockedMigrationUpgradeIT`), and the only one beside an office of 0.3.0.
 
-**Cost.** Writes fail with `55000` between the two migrations. A removal takes two migration numbers.
+**Cost.** Writes fail with `55000` between the two migrations, which took 1.2 and 1.4 s with two offices on one machine. The command
+took 4.1 and 4.3 s instead of 2.2 and 2.8 s. A removal takes two migration numbers.
 
 ## Addition
 

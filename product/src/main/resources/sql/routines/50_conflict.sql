@@ -78,15 +78,14 @@ FROM rowship.conflict_log e
 WHERE (e.is_reported OR e.is_head AND e.colliders IS NOT NULL) AND r.resolved_at IS DISTINCT FROM 'epoch';
 
 -- Writers mirror their rows into a table exchange, but the agent logs their conflicts later, so an MVCC snapshot that spans the
--- exchange can lack them. Only such a snapshot sees a deleted row in exchanged_snapshot.
+-- exchange can lack them. Only such a snapshot sees a deleted row in exchanged_snapshot. At READ COMMITTED, a query takes its snapshot
+-- after its locks, so this refuses only one that reuses an older snapshot, as in a STABLE function.
 CREATE OR REPLACE FUNCTION rowship.check_conflict_snapshot() RETURNS boolean
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
-    IF EXISTS (SELECT FROM rowship.exchanged_snapshot WHERE xmax <> '0') THEN
-      RAISE serialization_failure USING MESSAGE = 'a table exchange has replaced the conflict log since this transaction began',
-        HINT = 'Repeat the transaction.';
-    END IF;
+  IF EXISTS (SELECT FROM rowship.exchanged_snapshot WHERE xmax <> '0') THEN
+    RAISE serialization_failure USING MESSAGE = 'a table exchange has replaced the conflict log since this query took its snapshot',
+      HINT = 'Repeat the transaction.';
   END IF;
   RETURN true;
 END $$;

@@ -9,3 +9,9 @@ BEGIN
   END IF;
   RETURN true;
 END $$;
+
+-- Returns whether this transaction has rewritten the table. A rewrite fills a transient table, whose OID becomes the file node,
+-- and keeps its lock on that OID.
+CREATE OR REPLACE FUNCTION rowship.is_own_rewrite(table_oid oid) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp
+RETURN EXISTS (SELECT FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.relfilenode = l.relation
+  WHERE c.oid = table_oid AND c.relfilenode <> c.oid AND l.pid = pg_catalog.pg_backend_pid());

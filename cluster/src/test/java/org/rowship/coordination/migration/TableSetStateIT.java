@@ -74,7 +74,9 @@ final class TableSetStateIT {
     cluster.executeAsAdmin("head", "ALTER PUBLICATION warehouse SET TABLE invoice (id)");
     cluster.runCommand("table", "add", "invoice").assertSuccess();
     cluster.waitUntilValue(
-        "depot", "SELECT bool_or(cause ~ 'publication warehouse') FROM rowship.migration_failure", "t");
+        "depot",
+        "SELECT bool_or(cause ~ 'publication warehouse') FROM rowship.migration_failure",
+        "t");
 
     cluster.executeAsAdmin(
         "depot", "COMMENT ON PUBLICATION warehouse IS 'rowship: stamp columns accepted'");

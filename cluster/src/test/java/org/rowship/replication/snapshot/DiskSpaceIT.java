@@ -48,6 +48,40 @@ class DiskSpaceIT {
         .hasMessageContaining("permission denied");
   }
 
+  @Test
+  void waitsForADeclarationOfSpaceThatNobodyCanMeasure() throws Exception {
+    Path data = cluster.getOffice("depot").getServer().dataDirectory();
+    Path wal = data.resolve("pg_wal");
+    String measurement =
+        cluster.queryString(
+            "depot", "SELECT pg_get_functiondef('rowship.read_free_space'::regproc)");
+    // This is the function's result on a server that runs no programs.
+    cluster.executeAsAdmin(
+        "depot",
+        "CREATE OR REPLACE FUNCTION rowship.read_free_space() RETURNS text RETURN NULL; UPDATE rowship.retention SET unmeasured_disk_bytes = 1000");
+    cluster.getOffice("depot").stop();
+    Files.move(wal, data.resolve("hidden_wal"));
+    try {
+      Files.createSymbolicLink(wal, Path.of("/proc/self/cwd/hidden_wal"));
+      SnapshotFixtures.raiseLogStart(
+          cluster, "INSERT INTO archive SELECT generate_series(1, 1000)");
+      cluster.start("depot", ProcessKind.BOTH);
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.readAgentLog("depot")).contains("unmeasured_disk_bytes"));
+      assertThat(cluster.queryLong("depot", "SELECT count(*) FROM archive")).isZero();
+
+      cluster.executeAsAdmin(
+          "depot", "UPDATE rowship.retention SET unmeasured_disk_bytes = DEFAULT");
+      cluster.waitUntilValue("depot", "SELECT count(*) FROM archive", 1000);
+      cluster.executeAsAdmin("depot", measurement);
+      cluster.waitUntilConverged();
+    } finally {
+      cluster.getOffice("depot").stop();
+      Files.delete(wal);
+      Files.move(data.resolve("hidden_wal"), wal);
+    }
+  }
+
   /** A link through {@code /proc/self/cwd} resolves only for the server. */
   @Test
   void waitsForSpaceOnWalDiskThatAgentCannotSee(@TempDir Path disk) throws Exception {
@@ -69,7 +103,9 @@ class DiskSpaceIT {
       String startTime = cluster.queryString("depot", "SELECT pg_postmaster_start_time()");
       cluster.start("depot", ProcessKind.AGENT);
       Waits.waitUntilAsserted(
-          () -> assertThat(cluster.readAgentLog("depot")).contains("of disk space are free"));
+          () ->
+              assertThat(cluster.readAgentLog("depot"))
+                  .containsPattern("of disk space are free(?!; the server cannot)"));
 
       tmpfs.setFreeBytes(800 << 20);
       SnapshotFixtures.waitUntilMerged(cluster);

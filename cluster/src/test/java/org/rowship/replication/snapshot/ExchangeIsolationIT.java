@@ -8,10 +8,13 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
@@ -167,6 +170,37 @@ class ExchangeIsolationIT {
       assertThatThrownBy(() -> Sql.execute(reader, query))
           .hasMessageContaining("has replaced the conflict log");
       Sql.execute(reader, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; " + query);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesConflictLogOnlyToAReadCommittedQueryWithAnOlderSnapshot(boolean isStable)
+      throws Exception {
+    String query = "SELECT count(*) FROM rowship.conflict WHERE conflict_id = 0";
+    cluster.waitUntilConverged();
+    cluster.kill("depot", ProcessKind.AGENT);
+    cluster.executeAsAdmin("depot", "INSERT INTO rowship.exchanged_snapshot VALUES ('\\x00')");
+    try (Connection reader = cluster.connect("depot");
+        Connection exchange = cluster.connectAsAdmin("depot")) {
+      Sql.execute(
+          reader,
+          "CREATE FUNCTION pg_temp.count_conflicts() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (%s); END'"
+              .formatted(query));
+      Sql.execute(
+          exchange,
+          "BEGIN; LOCK TABLE rowship.conflict_entry; DELETE FROM rowship.exchanged_snapshot");
+      FutureTask<Long> count =
+          new FutureTask<>(
+              () -> Sql.queryLong(reader, isStable ? "SELECT pg_temp.count_conflicts()" : query));
+      new Thread(count).start();
+      cluster.waitUntilValue("depot", "SELECT count(*) FROM pg_locks WHERE NOT granted", 1);
+      Sql.execute(exchange, "COMMIT");
+      if (isStable) {
+        assertThatThrownBy(count::get).hasMessageContaining("has replaced the conflict log");
+      } else {
+        assertThat(count.get()).isZero();
+      }
     }
   }
 

@@ -1,11 +1,18 @@
 package org.rowship.replication.snapshot;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.StringReader;
+import java.io.Writer;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
 /** Before the first copy, a query fails also where row security does not apply to it. */
@@ -23,7 +30,7 @@ class FirstCopyQueryIT {
               TestCluster.CHAIN,
               "item: {}",
               """
-              CREATE TABLE item (id int PRIMARY KEY, name text) PARTITION BY RANGE (id);
+              CREATE TABLE item (id bigint PRIMARY KEY, name text) PARTITION BY RANGE (id);
               CREATE TABLE item_low PARTITION OF item FOR VALUES FROM (0) TO (100)
               """)
           .withSeed("INSERT INTO item VALUES (1, 'seed')");
@@ -58,5 +65,33 @@ class FirstCopyQueryIT {
       cluster.executeAsAdmin("depot-1", query);
     }
     cluster.waitUntilValue("depot-1", "SELECT count(*) FROM pg_statistic_ext", 0);
+  }
+
+  @Test
+  void copiesAllRowsOrFailsAroundTheFirstCopy() throws Exception {
+    cluster.deleteDisk("depot-1");
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    try (Connection exporter = cluster.connect("depot-1");
+        Connection importer = cluster.connect("depot-1")) {
+      CopyManager export = exporter.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(() -> export.copyOut("COPY item_low TO STDOUT", Writer.nullWriter()))
+          .hasMessageContaining("first copy");
+      Sql.execute(exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+
+      cluster.start("hub-1", ProcessKind.AGENT);
+      cluster.waitUntilValue("depot-1", "SELECT has_rows FROM rowship.local_state", "t");
+
+      assertThat(export.copyOut("COPY item_low TO STDOUT", Writer.nullWriter())).isEqualTo(1);
+      importer
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY item (id) FROM STDIN", new StringReader("2\n"));
+      Sql.execute(importer, "DELETE FROM item WHERE id = 2");
+    }
+    assertThat(
+            cluster.queryStrings("depot-1", "SELECT indrelid FROM pg_index WHERE indisclustered"))
+        .isEmpty();
+    cluster.waitUntilConverged();
   }
 }

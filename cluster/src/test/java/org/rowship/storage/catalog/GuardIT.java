@@ -324,6 +324,7 @@ final class GuardIT {
             "list_exported_snapshots agent definer",
             "read_directory_time public definer",
             "read_free_space agent definer",
+            "freeze_rows agent definer",
             "restore_publication agent definer",
             "lock_published_tables definer",
             "mark_new_foreign_keys definer",

@@ -131,7 +131,8 @@ public final class MigrationService {
     Retries retries = new Retries(name);
     Attempt attempt =
         (connection, transaction) ->
-            transaction.replayMigration(migration, mustDeferConstraints(connection), firstRunProof, outdatedTables);
+            transaction.replayMigration(
+                migration, mustDeferConstraints(connection), firstRunProof, outdatedTables);
     while (!retries.tryAttempt(attempt)) {
       retries.waitForRetry();
     }

@@ -97,9 +97,14 @@ final class MigrationTransaction {
 
   /**
    * Runs a migration that the head office has committed. With {@code defersConstraints}, rows that
-   * violate its constraints stay, and those become {@link DeferredConstraints}. For {@code outdatedTables}, see {@link RemovedRows}.
+   * violate its constraints stay, and those become {@link DeferredConstraints}. For {@code
+   * outdatedTables}, see {@link RemovedRows}.
    */
-  void replayMigration(Migration migration, boolean defersConstraints, FirstRunProof firstRunProof, List<Table> outdatedTables)
+  void replayMigration(
+      Migration migration,
+      boolean defersConstraints,
+      FirstRunProof firstRunProof,
+      List<Table> outdatedTables)
       throws SQLException {
     DiscardedValues.saveUnseenValues(connection, migration, catalog, officeId);
     for (Table table : outdatedTables) {
@@ -296,7 +301,7 @@ final class MigrationTransaction {
     Sql.execute(
         connection,
         "DELETE FROM rowship.migration_column; INSERT INTO rowship.catalog_change DEFAULT VALUES");
-    rewriteGuard.protectDumps(backoff);
+    rewriteGuard.protectReaders(backoff);
     return tables;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.exchange.SnapshotHorizon;
+import org.rowship.storage.catalog.RewrittenRows;
 
 /**
  * Refuses the older MVCC snapshots that query a new partition to which a migration has moved rows.
@@ -67,7 +68,7 @@ final class MovedRowGuard {
     List<String> statements = new ArrayList<>(Sql.queryStrings(connection, DROP_CHECKS));
     if (!statements.isEmpty()
         && (!SnapshotHorizon.isAllVisible(connection, "rowship.migration")
-            || RewriteGuard.isDumpRunning(connection))) {
+            || RewrittenRows.isDumpRunning(connection))) {
       statements.clear();
     }
     statements.addAll(Sql.queryStrings(connection, DROP_COPIES, false));

@@ -60,7 +60,9 @@ public final class RemovedRowExchange {
         ENDPOINT, (senderId, request) -> pool.call(connection -> readPage(connection, request)));
   }
 
-  /** Asks each connected neighbor until one has supplied the rows that {@code migration} expects. */
+  /**
+   * Asks each connected neighbor until one has supplied the rows that {@code migration} expects.
+   */
   void fetchRows(Migration migration, Table table) throws SQLException, InterruptedException {
     for (int neighborId : replication.getConnectedIds()) {
       pool.run(
@@ -73,7 +75,8 @@ public final class RemovedRowExchange {
             rows = callNeighbor(neighborId, table, rows.get(rows.size() - 1).key())) {
           storeRows(table, rows);
         }
-        if (pool.call(connection -> RemovedRows.areRowsReceived(connection, migration, table.id()))) {
+        if (pool.call(
+            connection -> RemovedRows.areRowsReceived(connection, migration, table.id()))) {
           return;
         }
       } catch (RpcException e) {
@@ -126,7 +129,8 @@ public final class RemovedRowExchange {
     Object[] parameters = {};
     if (request.lastKey() != null) {
       RowKey lastKey = new RowKey(table.tableId(), request.lastKey());
-      ChangeRelation keys = ChangeRelation.ofKeys(table, List.of(Change.ofKey(lastKey, table.id())));
+      ChangeRelation keys =
+          ChangeRelation.ofKeys(table, List.of(Change.ofKey(lastKey, table.id())));
       condition =
           "(%s) > (SELECT %s FROM %s)"
               .formatted(keyColumns, ChangeRelation.selectTypedKey(table), keys.toSql());

@@ -44,7 +44,9 @@ public final class RemovedRows {
       WHERE preceding_bytes < ? ORDER BY row_number
       """;
 
-  /** The changes that the head office lacked stay, as they do at an office that was not restored. */
+  /**
+   * The changes that the head office lacked stay, as they do at an office that was not restored.
+   */
   private static final String DELETE_KNOWN_ROWS =
       """
       DELETE FROM %1$s t WHERE NOT (%2$s);

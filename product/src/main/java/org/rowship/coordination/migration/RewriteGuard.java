@@ -9,35 +9,31 @@ import java.util.Set;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.LockBackoff;
+import org.rowship.storage.catalog.RewrittenRows;
 
 /**
- * Keeps a table rewrite from emptying a dump. pg_dump takes its MVCC snapshot before its locks, and
- * a rewritten table has no rows in an older snapshot. So the migration yields to a dump that has
- * started meanwhile. A dump that it cannot see, as on a standby, fails at a renamed table. Other
- * transactions with an older snapshot fail at a planner check, which {@link MovedRowGuard} removes
- * together with its own.
+ * Protects the readers whose MVCC snapshot precedes a table rewrite, in which the new file has no
+ * rows. A query fails at a planner check, which {@link MovedRowGuard} removes together with its
+ * own. Readers that pass that check, such as {@code COPY TO}, see the {@link RewrittenRows}.
+ * pg_dump takes its snapshot before its locks, so the migration yields to a dump that has started
+ * meanwhile.
  */
 final class RewriteGuard {
-  private static final String TABLE_PREFIX = "rewrite_guard_";
+  private static final String DUMP_GUARD_PREFIX = "rewrite_guard_";
 
   private static final String FILE_NODES =
       "SELECT oid::int8, relfilenode::int8 FROM pg_class WHERE relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'rowship'::regnamespace";
 
-  /** pg_dump keeps its lock on pg_extension, which it reads before it locks any table. */
-  private static final String IS_DUMP_RUNNING =
-      """
-      SELECT EXISTS (SELECT FROM pg_locks l JOIN pg_stat_get_activity(NULL) a USING (pid)
-        WHERE a.datid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid <> pg_backend_pid()
-          AND a.backend_xmin IS NOT NULL AND (l.relation = 'pg_catalog.pg_extension'::regclass OR a.application_name = 'pg_dump'))
-      """;
+  /** A file node also changes by TRUNCATE, and by other transactions. */
+  private static final String OWN_TABLES =
+      "SELECT oid::regclass::text FROM pg_class WHERE oid::int8 = ANY (?::int8[]) AND rowship.is_own_rewrite(oid) AND pg_has_role(relowner, 'USAGE') AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')";
 
   /** The name includes the file node, so that the removal of an earlier check spares this one. */
-  private static final String CREATE_CHECKS =
+  private static final String CREATE_CHECK =
       """
       SELECT format('CREATE STATISTICS IF NOT EXISTS rowship.%I ON (rowship.refuse_snapshot_before_rewrite(%L)) FROM %s',
         concat_ws('_', 'rewrite_check', oid, relfilenode), oid, oid::regclass)
-      FROM pg_class WHERE oid::int8 = ANY (?::int8[])
-        AND coalesce(pg_partition_root(oid), oid::regclass) IN (SELECT relation FROM rowship.replicated_table)
+      FROM pg_class WHERE oid = ?::regclass
       """;
 
   private final Connection connection;
@@ -53,35 +49,42 @@ final class RewriteGuard {
    * Must follow the migration's changes. It yields only once for each {@code backoff}, because
    * frequent dumps would otherwise starve a long rewrite.
    */
-  void protectDumps(LockBackoff backoff) throws SQLException {
+  void protectReaders(LockBackoff backoff) throws SQLException {
     Set<Long> rewrittenOids =
         Maps.difference(fileNodes, readFileNodes()).entriesDiffering().keySet();
     if (rewrittenOids.isEmpty()) {
       return;
     }
-    if (isDumpRunning(connection) && backoff.tryYield()) {
+    if (RewrittenRows.isDumpRunning(connection) && backoff.tryYield()) {
       throw SqlStates.createLockTimeout("a dump has started, which would lack the rewritten rows");
     }
+    Sql.execute(connection, "SET LOCAL session_replication_role = replica");
+    invalidateOlderDumps();
+    boolean canFreeze = RewrittenRows.canFreeze(connection);
+    Object oids = rewrittenOids.stream().mapToLong(Long::longValue).toArray();
+    for (String name : Sql.queryStrings(connection, OWN_TABLES, oids)) {
+      if (canFreeze) {
+        RewrittenRows.freezeRewrittenTable(connection, name);
+      }
+      Sql.executeGenerated(connection, CREATE_CHECK, name);
+    }
+    Sql.execute(connection, "SET LOCAL session_replication_role = origin");
+  }
+
+  /**
+   * Makes each dump with an older MVCC snapshot fail at a renamed table, because its rows would not
+   * match its version vector.
+   */
+  private void invalidateOlderDumps() throws SQLException {
     String name =
         Sql.queryString(
             connection,
             "SELECT relname FROM pg_class WHERE relnamespace = 'rowship'::regnamespace AND relkind = 'r' AND starts_with(relname, ?)",
-            TABLE_PREFIX);
-    long number = Long.parseLong(name.substring(TABLE_PREFIX.length()));
+            DUMP_GUARD_PREFIX);
+    long number = Long.parseLong(name.substring(DUMP_GUARD_PREFIX.length()));
     Sql.execute(
         connection,
-        "SET LOCAL session_replication_role = replica; ALTER TABLE rowship.%s RENAME TO %s"
-            .formatted(name, TABLE_PREFIX + (number + 1)));
-    Sql.executeGenerated(
-        connection,
-        CREATE_CHECKS,
-        (Object) rewrittenOids.stream().mapToLong(Long::longValue).toArray());
-    Sql.execute(connection, "SET LOCAL session_replication_role = origin");
-  }
-
-  static boolean isDumpRunning(Connection connection) throws SQLException {
-    Sql.execute(connection, "SELECT pg_stat_clear_snapshot()");
-    return Sql.queryBoolean(connection, IS_DUMP_RUNNING);
+        "ALTER TABLE rowship.%s RENAME TO %s".formatted(name, DUMP_GUARD_PREFIX + (number + 1)));
   }
 
   private Map<Long, Long> readFileNodes() throws SQLException {

@@ -14,6 +14,7 @@ import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.ScriptDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.AgentRole;
 import org.rowship.storage.catalog.CaptureTriggers;
 import org.rowship.storage.catalog.Catalog;
@@ -232,6 +233,9 @@ public final class DatabaseUpgrade {
     MissingChecksums.addChecksums(connection);
     SchemaScripts.runNewScripts(connection, "upgrade/format3/after", officeId);
     SchemaScripts.runNewScripts(connection, "upgrade/format4/after", officeId);
+    if (!LocalState.hasRows(connection)) {
+      FirstCopyGuard.installPolicies(connection);
+    }
     Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");
     if (AgentRole.isSuperuser(connection)) {
       SchemaScripts.runSuperuserScripts(connection, officeId);

@@ -119,7 +119,10 @@ public final class Convergence {
     return convergence.runProbes(timeout, onDelay);
   }
 
-  /** Also fails, without waiting for an operator, if an office has rows that are set aside, or a stale removed table. */
+  /**
+   * Also fails, without waiting for an operator, if an office has rows that are set aside, or a
+   * stale removed table.
+   */
   public static Result tryAwaitDelivery(
       AdminClient client, Duration timeout, Consumer<Result> onDelay)
       throws IOException, InterruptedException {
@@ -133,7 +136,11 @@ public final class Convergence {
         result.elapsedSeconds(),
         client.call(StatusService.GET, StatusRequest.ONCE).offices().stream()
             .filter(office -> convergence.tasksByOfficeId.containsKey(office.id()))
-            .map(office -> new Delay(office.name(), Objects.requireNonNull(convergence.tasksByOfficeId.get(office.id()))))
+            .map(
+                office ->
+                    new Delay(
+                        office.name(),
+                        Objects.requireNonNull(convergence.tasksByOfficeId.get(office.id()))))
             .toList());
   }
 

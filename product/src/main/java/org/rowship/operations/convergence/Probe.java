@@ -28,7 +28,8 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
    * @param doneIds the offices that have done the step
    * @param repairingIds those of them with an urgent comparison pending
    * @param unadoptedIds those of them with rows that are set aside
-   * @param staleTables for those of them with a stale removed table, its description; null before format 4
+   * @param staleTables for those of them with a stale removed table, its description; null before
+   *     format 4
    */
   record Result(
       @JsonProperty("sealed") VersionVector captured,

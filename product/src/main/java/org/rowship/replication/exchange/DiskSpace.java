@@ -45,6 +45,10 @@ public final class DiskSpace {
       GROUP BY directory, location
       """;
 
+  /** The WAL also bounds the growth of the tables. */
+  private static final String REMAINING_BUDGET_BYTES =
+      "SELECT greatest(0, unmeasured_disk_bytes - (pg_current_wal_insert_lsn() - '0/0' - ?)) FROM rowship.retention";
+
   /** Each measurement by the server starts several processes. */
   private static final Duration SERVER_INTERVAL = Duration.ofMillis(200);
 
@@ -69,6 +73,11 @@ public final class DiskSpace {
   private final List<Directory> directories;
   private final boolean asksServer;
   private Map<String, FileSystem> serverFileSystems = Map.of();
+  private final long startLsn;
+
+  /** What remains of the declared free space, or null if each directory is measured. */
+  private @Nullable Long remainingBudgetBytes;
+
   private Deadline serverExpiry = Deadline.after(SERVER_INTERVAL);
 
   /**
@@ -93,7 +102,11 @@ public final class DiskSpace {
                   store != null);
             },
             (Object) tableNames.toArray(String[]::new));
-    asksServer = mayAskServer && !directories.stream().allMatch(Directory::isVisible);
+    asksServer =
+        mayAskServer
+            && !directories.stream().allMatch(Directory::isVisible)
+            && ServerFileSystems.isInstalled(connection);
+    startLsn = Sql.queryLong(connection, "SELECT pg_current_wal_insert_lsn() - '0/0'");
     askServer(connection);
   }
 
@@ -112,8 +125,22 @@ public final class DiskSpace {
   private void askServer(Connection connection) throws SQLException {
     if (asksServer) {
       serverFileSystems = ServerFileSystems.readFileSystems(connection);
+      boolean isMeasured =
+          directories.stream()
+              .allMatch(
+                  directory ->
+                      directory.isVisible() || serverFileSystems.containsKey(directory.name()));
+      remainingBudgetBytes =
+          isMeasured ? null : Sql.queryLong(connection, REMAINING_BUDGET_BYTES, startLsn);
       serverExpiry = Deadline.after(SERVER_INTERVAL);
     }
+  }
+
+  /** Returns what to append to a message about missing space. */
+  public String describeBudget() {
+    return remainingBudgetBytes == null
+        ? ""
+        : "; the server cannot run df, so declare its free space in rowship.retention.unmeasured_disk_bytes";
   }
 
   /** Returns the least free space of the file systems. */
@@ -159,6 +186,10 @@ public final class DiskSpace {
                     first.requiredBytes() + second.requiredBytes(),
                     Math.max(first.freeBytes(), second.freeBytes())));
       }
+    }
+    if (remainingBudgetBytes != null) {
+      long requiredBytes = directories.stream().mapToLong(Directory::requiredBytes).sum();
+      usages.put(this, new Usage(requiredBytes, remainingBudgetBytes));
     }
     return usages.values();
   }

@@ -18,11 +18,12 @@ final class ServerFileSystems {
 
   private ServerFileSystems() {}
 
+  static boolean isInstalled(Connection connection) throws SQLException {
+    return SchemaScripts.isInstalled(connection, "superuser/41_free_space.sql");
+  }
+
   /** The keys are relative to the data directory. The result is empty if the server cannot tell. */
   static Map<String, FileSystem> readFileSystems(Connection connection) throws SQLException {
-    if (!SchemaScripts.isInstalled(connection, "superuser/41_free_space.sql")) {
-      return Map.of();
-    }
     return LINE.matcher(
             Sql.queryString(connection, "SELECT coalesce(rowship.read_free_space(), '')"))
         .results()

@@ -68,7 +68,7 @@ public final class TableExchange implements AutoCloseable {
 
   /** Follows DDL that does not affect apply, in the same transaction. */
   public static final String KEEP_CATALOG_VERSION =
-      "DELETE FROM rowship.catalog_change WHERE xmin = pg_current_xact_id()::xid";
+      "DELETE FROM rowship.catalog_change WHERE rowship.is_own_xmin(xmin)";
 
   /** Work inside the apply transaction that commits the snapshot. */
   @FunctionalInterface

@@ -23,6 +23,13 @@ public final class FirstCopyGuard {
       CREATE POLICY rowship_first_copy ON %1$s AS RESTRICTIVE USING (rowship.refuse_before_first_copy());
       """;
 
+  /** A statement that names a partition is subject only to that partition's policies. */
+  private static final String RECORD_MEMBERS =
+      """
+      INSERT INTO rowship.guarded_table SELECT oid, relrowsecurity, relforcerowsecurity FROM pg_class
+      WHERE oid IN (SELECT rowship.get_table_tree(?::regclass)) ON CONFLICT DO NOTHING RETURNING relation::text
+      """;
+
   private static final String REMOVE =
       """
       DROP POLICY IF EXISTS rowship_first_copy ON %1$s;
@@ -55,15 +62,10 @@ public final class FirstCopyGuard {
   public static void installPolicies(Connection connection, Collection<Table> tables)
       throws SQLException {
     for (Table table : tables) {
-      if (!table.isInternal()
-          && Sql.update(
-                  connection,
-                  "INSERT INTO rowship.guarded_table SELECT oid, relrowsecurity, relforcerowsecurity FROM pg_class WHERE oid = ?::regclass ON CONFLICT DO NOTHING",
-                  table.name())
-              > 0) {
-        Sql.execute(connection, INSTALL.formatted(table.name()));
-      }
       if (!table.isInternal()) {
+        for (String member : Sql.queryStrings(connection, RECORD_MEMBERS, table.name())) {
+          Sql.execute(connection, INSTALL.formatted(member));
+        }
         installQueryCheck(connection, table);
       }
     }
@@ -127,7 +129,7 @@ public final class FirstCopyGuard {
     for (String script :
         Sql.query(
             connection,
-            "WITH g AS (DELETE FROM rowship.guarded_table WHERE relation = ANY (?::regclass[]) RETURNING *) SELECT relation::text, had_row_security, was_forced FROM g JOIN pg_class c ON c.oid = relation",
+            "WITH g AS (DELETE FROM rowship.guarded_table WHERE relation IN (SELECT rowship.get_table_tree(unnest(?::regclass[]))) RETURNING *) SELECT relation::text, had_row_security, was_forced FROM g JOIN pg_class c ON c.oid = relation",
             row ->
                 REMOVE.formatted(
                     row.getString(1),

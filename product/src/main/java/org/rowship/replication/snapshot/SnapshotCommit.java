@@ -60,8 +60,6 @@ record SnapshotCommit(
         // Each MVCC snapshot that survives an exchange sees all rows.
         FirstCopyGuard.removePolicies(connection, transaction.getCatalog().getTables());
         Sql.execute(connection, TableExchange.KEEP_CATALOG_VERSION);
-      } else {
-        FirstCopyGuard.admitReaders(connection);
       }
       KeyCounter.raiseAboveStoredKeys(connection, transaction.getCatalog());
     }
@@ -72,6 +70,10 @@ record SnapshotCommit(
     Sql.execute(
         connection,
         "UPDATE rowship.local_state SET has_rows = true WHERE NOT has_rows; SET LOCAL synchronous_commit = local");
+    // It comes last, because its planner checks also refuse the agent until has_rows is set.
+    if (source.isFirstCopy() && !managesLocks && !FirstCopyRelease.tryRemovePolicies(connection)) {
+      FirstCopyGuard.admitReaders(connection);
+    }
   }
 
   /**

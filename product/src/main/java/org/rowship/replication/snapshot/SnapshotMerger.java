@@ -249,12 +249,14 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
    */
   private void checkInPlaceSpace(Connection connection) throws SQLException {
     long requiredBytes = progress.getCosts().estimateInPlaceDiskBytes();
-    long freeBytes = DiskSpace.ofReplicatedTables(connection).readFreeTableBytes();
+    DiskSpace space = DiskSpace.ofReplicatedTables(connection);
+    long freeBytes = space.readFreeTableBytes();
     if (freeBytes < requiredBytes) {
       lacksSpace = true;
       throw new SQLException(
           "it needs %s of disk space, and %s are free"
-              .formatted(Units.formatBytes(requiredBytes), Units.formatBytes(freeBytes)),
+                  .formatted(Units.formatBytes(requiredBytes), Units.formatBytes(freeBytes))
+              + space.describeBudget(),
           DISK_FULL);
     } else if (lacksSpace) {
       lacksSpace = false;
@@ -280,7 +282,10 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
               space.refresh(context.pool());
               if (space.readFreeBytes() < reservedBytes) {
                 throw new SQLException(
-                    "less than " + Units.formatBytes(reservedBytes) + " of disk space are free",
+                    "less than "
+                        + Units.formatBytes(reservedBytes)
+                        + " of disk space are free"
+                        + space.describeBudget(),
                     DISK_FULL);
               }
               return reader.readBatch();
