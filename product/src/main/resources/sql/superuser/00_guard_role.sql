@@ -22,10 +22,11 @@ ALTER EVENT TRIGGER rowship_refuse_guard_ddl ENABLE ALWAYS;
 -- CREATE OR REPLACE keeps the owner of a function, and these run as a superuser.
 DO $$
 DECLARE
-  function_name regprocedure;
+  function_name text;
 BEGIN
-  FOR function_name IN SELECT p.oid FROM pg_proc p JOIN pg_roles r ON r.oid = p.proowner
-    WHERE p.pronamespace = 'rowship'::regnamespace AND NOT r.rolsuper AND p.proname = ANY (${superuser_function_names})
+  -- The names are printed first, because CASCADE can drop a later function.
+  FOREACH function_name IN ARRAY ARRAY(SELECT p.oid::regprocedure::text FROM pg_proc p JOIN pg_roles r ON r.oid = p.proowner
+    WHERE p.pronamespace = 'rowship'::regnamespace AND NOT r.rolsuper AND p.proname = ANY (${superuser_function_names}))
   LOOP
     EXECUTE format('DROP ROUTINE IF EXISTS %s CASCADE', function_name);
   END LOOP;
