@@ -1,0 +1,42 @@
+# Rejected rows are set aside automatically (C80, C250, F3)
+
+**Problem.** An offline office's row that violates a new constraint stopped that office's later changes, and the migration,
+until an operator acted. [No table can have both](bug-C80-offline-row-violates-migration.md) the row and the constraint.
+
+| Option | Result |
+|---|---|
+| Add constraints in two phases | Not built. The row still has to go somewhere once its office reports it, and one offline office keeps the constraint pending |
+| Evict the row like a collision | Not built. Each office derives evictions itself, so a constraint that only one office has would make copies differ |
+| Run `conflict set-aside` after a delay | Chosen. It exists, keeps the copies equal, and keeps the row's values in an open conflict |
+
+The delay of 45 s leaves time for a correction, and the catch-up stays within 2 minutes. Other offices wait a third longer than the
+head office: it keeps the row's earlier version, while the origin has none and deletes the row.
+
+## Triggers are left to the operator
+
+A constraint judges one row. A replica trigger can fail for all rows, because a local table is full or renamed. Nothing in the
+error tells the two apart, and setting those rows aside would undo each edit of that table at every office, for the fault of
+one. Waiting loses nothing, and ends by itself with the fault. So the automatic search stops at the first failure that is not the
+table's own. This is the remaining limit of C80.
+
+## Wrong guesses
+
+- The head office's replacement was expected to unblock the origin's migration. It is behind that migration in its channel, so
+  the origin always sets the row aside too. Its delete then lost to the head office's row, as a second open conflict. The merger
+  now closes such a delete.
+- That delete also cascaded into local tables, although the row returned a moment later. The command had done so since 0.2.0. It
+  now counts as a removal, like an eviction.
+
+## Errors outside class 23 (F3)
+
+The search for a migration's rows emptied the table that an error named, and a division by zero names none. It now empties each
+table that the script names. A real run of the migration must not do so, because a script that reads those tables would succeed
+with too few rows.
+
+## `NOT VALID` checks are refused (C250)
+
+A row that violates such a check cannot be updated, so neither a token transfer nor a replacement can write its stamp.
+Set-up and migrations refused these checks already, and now the DDL guard does too. Wrapping each check in a condition for
+Rowship's own writes was not built: it changes users' constraints, and each path that applies a transfer would have to mark it.
+
+**Tests.** `AutomaticSetAsideIT`, `SetAsideScheduleTest`, `SetAsideIT`, `FailedTransferIT`.
