@@ -29,6 +29,15 @@ class DestroyedBaseIT {
       CREATE TABLE event (id int PRIMARY KEY, item_id int REFERENCES item);
       CREATE TABLE label (id int PRIMARY KEY, code text UNIQUE);
       CREATE TABLE rate (id int PRIMARY KEY, price int);
+      CREATE TABLE note (id int PRIMARY KEY, value text);
+      """;
+
+  /** A change of this table waits for its base, until that is known to be destroyed. */
+  private static final String NOTE_TRIGGER =
+      """
+      CREATE FUNCTION observe_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+      CREATE TRIGGER observe_note AFTER INSERT OR UPDATE ON note FOR EACH ROW EXECUTE FUNCTION observe_note();
+      ALTER TABLE note ENABLE REPLICA TRIGGER observe_note
       """;
 
   /** 8 MB of incompressible values, which take over 2 minutes on the slow link. */
@@ -47,7 +56,9 @@ class DestroyedBaseIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-              TestCluster.CHAIN, "item: {}\nevent: {}\nlabel: {}\nrate: {token: true}", SCHEMA)
+              TestCluster.CHAIN,
+              "item: {}\nevent: {}\nlabel: {}\nnote: {}\nrate: {token: true}",
+              SCHEMA)
           .withSeed(
               "INSERT INTO item VALUES (1, 0), (2, 0); INSERT INTO rate SELECT generate_series(1, 20), 0");
 
@@ -60,8 +71,8 @@ class DestroyedBaseIT {
     cluster.waitUntilConverged();
     cluster.slowLink("hub-1", 0, 0.4);
     cluster.cutLink("depot-1");
-    cluster.execute("head", "UPDATE item SET amount = -1 WHERE id = 1");
-    cluster.execute("depot-1", INSERT_BACKLOG);
+    cluster.execute("head", "UPDATE item SET amount = -1 WHERE id = 1; " + NOTE_TRIGGER);
+    cluster.execute("depot-1", INSERT_BACKLOG + "; INSERT INTO note VALUES (1, 'base')");
     cluster.execute("depot-1", "UPDATE item SET amount = 1 WHERE id <= 2");
     cluster.execute(
         "depot-1", "UPDATE item SET amount = 2 WHERE id <= 2; INSERT INTO item VALUES (3, 0)");
@@ -71,11 +82,13 @@ class DestroyedBaseIT {
         "hub-1", "UPDATE item SET amount = 3 WHERE id <= 2; INSERT INTO event VALUES (1, 3)");
     cluster.waitUntilValue("head", selectAmount(1), 3);
     assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.missing_base")).isEqualTo(2);
+    cluster.execute("hub-1", "UPDATE note SET value = 'successor'");
 
     // The bases exist: first behind a slow link, then behind a cut one.
     assertNothingIsReported();
     cluster.cutLink("hub-1");
     assertNothingIsReported();
+    assertThat(cluster.queryStrings("head", "TABLE note")).isEmpty();
 
     cluster.restoreDisk("hub-1", hubDisk);
     cluster.restoreDisk("depot-1", depotDisk);
@@ -85,6 +98,8 @@ class DestroyedBaseIT {
     for (String office : cluster.getOfficeNames()) {
       cluster.waitUntilValue(office, SELECT_CONFLICTS, "event 1 open, item 1 open -1");
     }
+    cluster.waitUntilValue("head", "SELECT max(value) FROM note", "successor");
+    cluster.execute("head", "DROP FUNCTION observe_note CASCADE");
 
     cluster.execute(
         "depot-1",

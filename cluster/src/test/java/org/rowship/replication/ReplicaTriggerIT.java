@@ -110,6 +110,24 @@ class ReplicaTriggerIT {
     assertAuditsEqual();
   }
 
+  /** The values are incompressible, so that the sender would join each backlog's segments. */
+  @Test
+  void backlogsThatEditARowInTurnFireEachChange() throws Exception {
+    cluster.execute("head", "INSERT INTO parcel VALUES (1, 0)");
+    cluster.waitUntilConverged();
+    cluster.cutLink("other");
+    for (int code = 1; code <= 24; code++) {
+      String office = code % 2 == 0 ? "head" : "depot";
+      cluster.waitUntilValue(office, "SELECT code FROM parcel", code - 1);
+      cluster.execute(
+          office,
+          "UPDATE parcel SET code = code + 1, value = (SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 250))");
+    }
+    cluster.healLink("other");
+
+    assertAuditsEqual();
+  }
+
   /** Each of the head office's rows evicts one of the depot's. */
   @Test
   void collidingChangesShareStatementsAndKeepTheirOrder() throws Exception {

@@ -93,8 +93,9 @@ class CollisionRecoveryIT {
     assertEverywhere(cluster, "SELECT position FROM visit ORDER BY id", "3", "2");
   }
 
+  /** The open writer could reach the row during the commit, so the transaction must not commit. */
   @Test
-  void lockOnAnotherRowDoesNotDelayAnEvictionWithItsReturn() throws Exception {
+  void evictionWithItsReturnWaitsForTheTablesOpenWriters() throws Exception {
     cluster.execute("depot", "INSERT INTO visit VALUES (11, 11), (19, 19)");
     cluster.waitUntilConverged();
     cluster.cutLink("depot");
@@ -102,12 +103,21 @@ class CollisionRecoveryIT {
     cluster.execute(
         "depot",
         "BEGIN;" + "UPDATE visit SET position = position + 1 WHERE id = 11;".repeat(2) + "COMMIT");
+    String position = "SELECT position FROM visit WHERE id = 11";
 
     try (Connection holder = cluster.connect("head")) {
       Sql.execute(holder, "BEGIN; SELECT FROM visit WHERE id = 19 FOR KEY SHARE");
       cluster.healLink("depot");
-      cluster.waitUntilValue("head", "SELECT position FROM visit WHERE id = 11", 13);
+      cluster.waitUntilValue(
+          "head",
+          "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'visit'::regclass AND NOT granted",
+          "t");
+      cluster.execute("head", "UPDATE visit SET position = 20 WHERE id = 19 AND false");
+      assertThat(Sql.queryLong(holder, "SELECT id FROM visit WHERE id = 12 FOR UPDATE"))
+          .isEqualTo(12);
+      assertThat(cluster.queryLong("head", position)).isEqualTo(11);
     }
+    cluster.waitUntilValue("head", position, 13);
     cluster.execute("head", "DELETE FROM visit WHERE id > 10");
     cluster.waitUntilConverged();
   }

@@ -93,7 +93,7 @@ final class Operations implements AutoCloseable {
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
 
-    LossDetector lossDetector = new LossDetector(replication, merger);
+    LossDetector lossDetector = new LossDetector(replication, merger, session.getBaseGate());
     ProbeService probes =
         new ProbeService(
             replication,

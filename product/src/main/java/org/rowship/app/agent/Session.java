@@ -9,6 +9,7 @@ import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.apply.BaseGate;
 import org.rowship.replication.progress.Replication;
 
 /** The agent's work from one connection to its database until the first failure. */
@@ -38,6 +39,10 @@ final class Session {
 
   void startLateEdits(LateEditSession.LossProbe lossProbe) {
     engine.setLossProbe(lossProbe);
+  }
+
+  BaseGate getBaseGate() {
+    return engine.getApplier().getBaseGate();
   }
 
   TokenService getTokens() {

@@ -80,13 +80,16 @@ public record Change(
     return containsMigration(changes) || !findTransferBases(changes).isEmpty();
   }
 
+  /** Returns whether it replaces another office's change. */
+  public boolean hasForeignBase() {
+    return base.counter() > 0 && base.getOfficeId() != id().getOfficeId();
+  }
+
   /** Returns the bases of the token transfers in {@code changes} that other offices made. */
   public static VersionVector findTransferBases(List<Change> changes) {
     ListMultimap<Long, Long> countersByOrigin = ArrayListMultimap.create();
     for (Change change : changes) {
-      if (change.stamp.mayBeTransfer()
-          && change.base.counter() > 0
-          && change.base.getOfficeId() != change.id().getOfficeId()) {
+      if (change.stamp.mayBeTransfer() && change.hasForeignBase()) {
         countersByOrigin.put(change.base.origin(), change.base.counter());
       }
     }

@@ -79,8 +79,9 @@ public record Segment(
   /**
    * Joins consecutive segments of one origin that have no chunked payload. A migration starts a new
    * one. So does a token transfer that waits for another channel, which may wait for earlier parts.
+   * With {@code isObserved}, a receiver has a replica trigger, so each change waits for its base.
    */
-  public static List<Segment> concatenate(List<Segment> segments) {
+  public static List<Segment> concatenate(List<Segment> segments, boolean isObserved) {
     List<Segment> joined = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     CounterSet counters = CounterSet.EMPTY;
@@ -88,7 +89,9 @@ public record Segment(
     long origin = segments.get(0).origin;
     for (Segment segment : segments) {
       List<Change> block = segment.decodeBlock();
-      if (!counters.isEmpty() && Change.startsSegment(block)) {
+      if (!counters.isEmpty()
+          && (Change.startsSegment(block)
+              || (isObserved && block.stream().anyMatch(Change::hasForeignBase)))) {
         joined.add(ofChanges(origin, counters, changes).withDependencyVector(dependencyVector));
         changes.clear();
         counters = CounterSet.EMPTY;

@@ -18,6 +18,7 @@ import org.rowship.operations.merge.Merger;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.task.Deadline;
+import org.rowship.replication.apply.BaseGate;
 import org.rowship.replication.progress.Replication;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +51,11 @@ public final class LossDetector {
   private final Merger merger;
   private final BlockingQueue<CompletableFuture<Boolean>> requests = new LinkedBlockingQueue<>();
 
-  public LossDetector(Replication replication, Merger merger) {
+  private final BaseGate baseGate;
+  private Set<ChangeId> awaitedBases = Set.of();
+
+  public LossDetector(Replication replication, Merger merger, BaseGate baseGate) {
+    this.baseGate = baseGate;
     this.merger = merger;
     this.replication = replication;
   }
@@ -71,6 +76,7 @@ public final class LossDetector {
         batch.add(first);
         requests.drainTo(batch);
       }
+      checkAwaitedBases(probes);
       boolean isComplete;
       try (ConnectionPool.Lease lease = pool.borrow()) {
         Duration minAge = batch.isEmpty() ? MIN_ENTRY_AGE : Duration.ZERO;
@@ -122,9 +128,28 @@ public final class LossDetector {
 
   /** Returns whether no answering office has {@code id}, and its own has answered or is retired. */
   private static boolean isLost(Probe.Result result, ChangeId id) {
-    return (result.doneIds().contains(id.getOfficeId())
-            || !result.activeIds().contains(id.getOfficeId()))
-        && !result.captured().contains(id);
+    return hasAnsweredOrLeft(result, id.getOfficeId()) && !result.captured().contains(id);
+  }
+
+  /**
+   * Ends the waits for bases that no reachable office has. The office that made a change had its
+   * base, so that office must answer unless it is retired.
+   */
+  private void checkAwaitedBases(ProbeService probes) throws InterruptedException, AdminException {
+    VersionVector logged = replication.getLoggedVersionVector();
+    Set<ChangeId> previousBases = awaitedBases;
+    awaitedBases = baseGate.getAwaitedBases();
+    if (awaitedBases.stream()
+        .anyMatch(base -> previousBases.contains(base) && !logged.contains(base))) {
+      Probe.Result result = probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of()));
+      baseGate.recordSurvivingChanges(
+          logged.filterOffices(id -> hasAnsweredOrLeft(result, id)),
+          result.captured().union(logged));
+    }
+  }
+
+  private static boolean hasAnsweredOrLeft(Probe.Result result, int officeId) {
+    return result.doneIds().contains(officeId) || !result.activeIds().contains(officeId);
   }
 
   private boolean tryReport(UnreportedConflicts conflicts, ProbeService probes)

@@ -57,6 +57,7 @@ public final class Applier {
   private final Marks marks;
   private final WorkerPool workers;
   private final ApplyScheduler scheduler;
+  private final BaseGate baseGate;
   private final CatchUpCheckpoint checkpoint = new CatchUpCheckpoint();
   private final Signal signal = new Signal();
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
@@ -89,6 +90,8 @@ public final class Applier {
     this.applied = applied;
     this.marks = marks;
     scheduler = new ApplyScheduler(MAX_BACKLOG_BATCH_COUNT, this::findWaitCause, System.nanoTime());
+    baseGate = new BaseGate(origin, catalogs::get, log.getStore());
+    gates.add(baseGate);
     LockMonitor lockMonitor = new LockMonitor();
     ApplyWorker.Context context =
         new ApplyWorker.Context(origin, catalogs, applied, constraints, lockMonitor);
@@ -104,6 +107,10 @@ public final class Applier {
   /** Adds a gate that each segment must pass. It must precede {@link #run()} to see them all. */
   public void addGate(SegmentGate gate) {
     gates.add(gate);
+  }
+
+  public BaseGate getBaseGate() {
+    return baseGate;
   }
 
   /** It must precede {@link #run()}. */

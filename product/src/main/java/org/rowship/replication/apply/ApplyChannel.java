@@ -25,12 +25,6 @@ final class ApplyChannel {
 
   private static final Duration MAX_REWRITE_DELAY = Duration.ofMinutes(1);
 
-  /** A base may be destroyed, cut off, or in a segment that waits for this channel. */
-  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(20);
-
-  /** All entries that were logged when a base was first missing share one timeout. */
-  private record BaseWait(long startNanos, long endPosition) {}
-
   /** By then, the batches have shrunk to the rejected entry. */
   private static final int LOOKAHEAD_FAILURE_COUNT = 8;
 
@@ -53,7 +47,6 @@ final class ApplyChannel {
   private @Nullable LockEscalation escalation;
   private ApplyScheduler.@Nullable Wait failureWait;
   private ApplyScheduler.@Nullable Wait gateWait;
-  private @Nullable BaseWait baseWait;
 
   ApplyChannel(ChannelCursor cursor, SegmentGate gate, ChangeDeferrer deferrer) {
     this.cursor = cursor;
@@ -89,11 +82,6 @@ final class ApplyChannel {
   LockPolicy getLockPolicy(LogEntry next, long nowNanos) {
     return (escalation == null ? new LockEscalation(nowNanos) : escalation)
         .getPolicy(ScheduledBatch.isStreamed(next.segment()));
-  }
-
-  /** Returns whether a batch that starts now may fail with a {@link MissingBaseException}. */
-  boolean waitsForBases(long nowNanos) {
-    return baseWait == null || nowNanos - baseWait.startNanos() < BASE_TIMEOUT.toNanos();
   }
 
   ApplyScheduler.@Nullable Wait getReportedWait(long nowNanos) {
@@ -133,9 +121,6 @@ final class ApplyChannel {
     }
     if (!isRunning()) {
       committedPosition = cursor.getPosition();
-    }
-    if (baseWait != null && committedPosition.position() >= baseWait.endPosition()) {
-      baseWait = null;
     }
     String cause = entry == null ? null : gate.findWaitCause(entry.segment(), applied);
     gateWait =
@@ -182,9 +167,6 @@ final class ApplyChannel {
 
   void recordFailure(ScheduledBatch batch, ApplyFailure failure, long nowNanos) {
     LockPolicy policy = batch.getLockPolicy();
-    if (baseWait == null && failure.cause() instanceof MissingBaseException) {
-      baseWait = new BaseWait(nowNanos, cursor.getChannelEnd().position());
-    }
     if (!isRewinding) {
       isRewinding = true;
       failureCount++;

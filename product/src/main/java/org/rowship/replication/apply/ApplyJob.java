@@ -27,13 +27,6 @@ public interface ApplyJob {
     return false;
   }
 
-  /**
-   * Returns whether the job is retried if {@code change} has a replica trigger and lacks its base.
-   */
-  default boolean waitsForBase(Change change) {
-    return false;
-  }
-
   /** See {@link ApplyChannel#isLookaheadNext}. */
   default boolean isLookahead() {
     return false;

@@ -2,7 +2,6 @@ package org.rowship.replication.apply;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -162,7 +161,8 @@ public final class ApplyScheduler {
     }
     if (!entries.isEmpty()) {
       rateLimiter.recordStart(nowNanos);
-      addBatch(entries, true, /* isLookahead= */ false, LockPolicy.SHORT_TIMEOUT, nowNanos);
+      running.add(
+          new ScheduledBatch(entries, true, /* isLookahead= */ false, LockPolicy.SHORT_TIMEOUT));
     }
   }
 
@@ -197,24 +197,12 @@ public final class ApplyScheduler {
               ? channel.takeEntries(applied, LOOKAHEAD_ROW_COUNT, LOOKAHEAD_IMAGE_BYTES)
               : channel.takeEntries(
                   applied, Math.max(1, batchRowCount >> shift), BATCH_IMAGE_BYTES);
-      addBatch(entries, false, isLookahead, policy, nowNanos);
+      running.add(new ScheduledBatch(entries, false, isLookahead, policy));
       roundRobin.remove(channel);
       roundRobin.add(channel);
       return true;
     }
     return false;
-  }
-
-  private void addBatch(
-      List<LogEntry> entries,
-      boolean isLive,
-      boolean isLookahead,
-      LockPolicy policy,
-      long nowNanos) {
-    Set<Integer> channelsAwaitingBases =
-        Set.copyOf(
-            Maps.filterValues(channels, channel -> channel.waitsForBases(nowNanos)).keySet());
-    running.add(new ScheduledBatch(entries, isLive, isLookahead, policy, channelsAwaitingBases));
   }
 
   /** A transaction is never split, so it can have many times the rows of a batch. */

@@ -154,24 +154,6 @@ public final class ApplyTransaction {
     return job::getArrival;
   }
 
-  /** Throws if one of {@code changes}, which are written next, must wait for its base. */
-  void requireBases(List<Change> changes) throws SQLException {
-    Predicate<ChangeId> isKnown = getKnownChanges();
-    for (Change change : changes) {
-      ChangeId base = change.base();
-      int tableId = change.key().tableId();
-      // A base of the same channel cannot pass the change, and a transfer has waited for its own.
-      if (catalog.observesEachChange(tableId)
-          && job.waitsForBase(change)
-          && !base.equals(ChangeId.NONE)
-          && base.getOfficeId() != change.id().getOfficeId()
-          && !change.stamp().mayBeTransfer()
-          && !isKnown.test(base)) {
-        throw new MissingBaseException(catalog.getTable(tableId).name(), base);
-      }
-    }
-  }
-
   boolean locksNewKeys() {
     return overlapsStream || lockPolicy.locksNewKeys() || job.locksNewKeys();
   }

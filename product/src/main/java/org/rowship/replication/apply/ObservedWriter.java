@@ -155,7 +155,6 @@ final class ObservedWriter {
   private void mergeChanges(int changeCount) throws SQLException {
     List<Change> run = changes.subList(nextIndex, nextIndex + changeCount);
     transaction.setSequencePosition(run.get(0));
-    transaction.requireBases(run);
     SlowPath.applyChanges(transaction, run, Multimaps.index(run, Change::key)::get);
     TriggerCheck.checkUnmodified(transaction, run);
     nextIndex += changeCount;

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
@@ -28,16 +27,10 @@ public final class ScheduledBatch {
   private final boolean isLive;
   private final boolean isLookahead;
   private final LockPolicy lockPolicy;
-  private final Set<Integer> channelsAwaitingBases;
   private final Map<Integer, ChannelPosition> channelEnds = new HashMap<>();
 
   ScheduledBatch(
-      List<LogEntry> entries,
-      boolean isLive,
-      boolean isLookahead,
-      LockPolicy lockPolicy,
-      Set<Integer> channelsAwaitingBases) {
-    this.channelsAwaitingBases = channelsAwaitingBases;
+      List<LogEntry> entries, boolean isLive, boolean isLookahead, LockPolicy lockPolicy) {
     this.entries = entries;
     this.isLive = isLive;
     this.isLookahead = isLookahead;
@@ -93,11 +86,6 @@ public final class ScheduledBatch {
   /** See {@link ApplyChannel#isLookaheadNext}. */
   boolean isLookahead() {
     return isLookahead;
-  }
-
-  /** See {@link ApplyChannel#waitsForBases}. */
-  boolean waitsForBases(int channel) {
-    return channelsAwaitingBases.contains(channel);
   }
 
   LockPolicy getLockPolicy() {

@@ -82,11 +82,6 @@ final class SegmentBatch implements ApplyJob {
   }
 
   @Override
-  public boolean waitsForBase(Change change) {
-    return scheduled.waitsForBases(change.id().getOfficeId());
-  }
-
-  @Override
   public boolean isLookahead() {
     return scheduled.isLookahead();
   }

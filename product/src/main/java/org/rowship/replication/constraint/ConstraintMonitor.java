@@ -205,8 +205,11 @@ public final class ConstraintMonitor {
             cause)) {
       TableConstraints table = definitions.tables().get(tableId);
       if (table != null && cause.equals(ViolationStore.EVICTION)) {
-        new Evictor(connection, table, DependencyVector.EMPTY)
-            .settleEvictions(retriesRefused ? Scope.ALL_WITH_REFUSED : Scope.ALL, applied);
+        Evictor evictor = new Evictor(connection, table, DependencyVector.EMPTY);
+        evictor.settleEvictions(retriesRefused ? Scope.ALL_WITH_REFUSED : Scope.ALL, applied);
+        if (evictor.mayHaveReinserted()) {
+          table.lockOutWriters(connection);
+        }
       } else if (table != null) {
         new OrphanChecker(connection, table, constraints.getOfficeId()).settleOrphans(applied);
       }

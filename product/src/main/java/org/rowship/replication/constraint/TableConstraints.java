@@ -1,10 +1,13 @@
 package org.rowship.replication.constraint;
 
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.KeyProbe;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -120,6 +123,20 @@ record TableConstraints(
 
   boolean isEmpty() {
     return indexes.isEmpty() && foreignKeys.isEmpty() && incomingKeys.isEmpty();
+  }
+
+  /** Takes the lock under which no writer misses a row that is deleted and inserted again. */
+  void lockOutWriters(Connection connection) throws SQLException {
+    try {
+      Sql.execute(connection, "LOCK TABLE " + schemaVersion.tableName() + " IN EXCLUSIVE MODE");
+    } catch (SQLException e) {
+      if (!SqlStates.isLockFailure(e)) {
+        throw e;
+      }
+      throw SqlStates.createLockTimeout(
+          "open writers of %s could miss a row that these changes evict and return"
+              .formatted(schemaVersion.tableName()));
+    }
   }
 
   List<Index> getIndexes(boolean isDeferrable) {

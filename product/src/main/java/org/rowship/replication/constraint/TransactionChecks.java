@@ -36,12 +36,6 @@ public final class TransactionChecks {
   /** Beyond 64 subtransactions in one transaction, every snapshot on the server gets slower. */
   private static final int MAX_SAVEPOINT_COUNT = 32;
 
-  private static final String HAS_WAITER =
-      """
-      SELECT EXISTS (SELECT FROM pg_catalog.pg_locks
-        WHERE NOT granted AND pg_catalog.pg_backend_pid() OPERATOR(pg_catalog.=) ANY (pg_catalog.pg_blocking_pids(pid)))
-      """;
-
   private final Constraints constraints;
   private final Connection connection;
   private final Constraints.Definitions definitions;
@@ -279,9 +273,9 @@ public final class TransactionChecks {
   }
 
   /**
-   * A writer that waits for a row that this transaction evicts and inserts again would find it
-   * deleted. So the transaction locks out writers until its commit. If open ones prevent that and
-   * one waits for it, it fails, and the next attempt locks the table first.
+   * A writer that reaches a row that this transaction evicts and inserts again would find it
+   * deleted. So the transaction locks out writers until its commit. If it does not get the lock,
+   * the next attempt locks the table first.
    */
   private void lockReinsertedTables() throws SQLException {
     Set<Integer> tableIds = new TreeSet<>();
@@ -290,27 +284,11 @@ public final class TransactionChecks {
         tableIds.add(evictor.getKey());
       }
     }
-    if (!tableIds.isEmpty()
-        && !tryLockTables(tableIds)
-        && Sql.queryBoolean(connection, HAS_WAITER)) {
+    if (!tableIds.isEmpty()) {
+      // Writers need not wait for the deferred triggers.
+      Sql.execute(connection, "SET CONSTRAINTS ALL IMMEDIATE");
       channels.forEach(channel -> constraints.getLockedTableIdsByChannel().put(channel, tableIds));
-      throw SqlStates.createLockTimeout(
-          "a writer may wait for a row that these changes evict and return");
-    }
-  }
-
-  private boolean tryLockTables(Set<Integer> tableIds) throws SQLException {
-    Sql.execute(connection, "SAVEPOINT table_locks");
-    try {
-      lockTables(tableIds, " NOWAIT");
-      Sql.execute(connection, "RELEASE table_locks");
-      return true;
-    } catch (SQLException e) {
-      if (!SqlStates.isLockNotAvailable(e)) {
-        throw e;
-      }
-      Sql.execute(connection, "ROLLBACK TO table_locks; RELEASE table_locks");
-      return false;
+      lockTables(tableIds);
     }
   }
 
@@ -325,16 +303,10 @@ public final class TransactionChecks {
 
   /** Locks out the tables' writers until the transaction ends. */
   public void lockTables(Set<Integer> tableIds) throws SQLException {
-    lockTables(tableIds, "");
-  }
-
-  private void lockTables(Set<Integer> tableIds, String waitOption) throws SQLException {
     for (int tableId : tableIds) {
       TableConstraints table = definitions.tables().get(tableId);
       if (table != null) {
-        Sql.execute(
-            connection,
-            "LOCK TABLE " + table.schemaVersion().tableName() + " IN EXCLUSIVE MODE" + waitOption);
+        table.lockOutWriters(connection);
       }
     }
   }

@@ -63,6 +63,9 @@ final class Shipper {
    */
   private @Nullable Long incompletePayloadId;
 
+  /** Whether the peer may lead to an office with a replica trigger. */
+  private boolean isObserved = true;
+
   private boolean hasSentSnapshot;
   private int lastTurn;
   private long deadlineNanos;
@@ -102,6 +105,10 @@ final class Shipper {
   void recordStated(VersionVector logged) {
     peerVersionVector.add(logged);
     checkedLogStart = null;
+  }
+
+  void setObserved(boolean isObserved) {
+    this.isObserved = isObserved;
   }
 
   void withholdChanges(VersionVector versionVector) {
@@ -281,7 +288,9 @@ final class Shipper {
       return;
     }
     List<Segment> segments = takeSegments(cursor, first);
-    (segments.size() < MIN_CONCATENATED_COUNT ? segments : Segment.concatenate(segments))
+    (segments.size() < MIN_CONCATENATED_COUNT
+            ? segments
+            : Segment.concatenate(segments, isObserved))
         .forEach(this::sendSegment);
   }
 

@@ -81,6 +81,7 @@ final class SnapshotProtocol {
       }
     } else if (message instanceof Message.SnapshotPreference preference) {
       peerPreference = preference;
+      shipper.setObserved(preference.observesEachChange());
     } else if (message instanceof Message.SnapshotRequest request) {
       local
           .snapshotSender()

@@ -147,7 +147,7 @@ class TokenGateTest {
           appendSegment(
               Segment.ofChanges((long) channel << 48, Segment.collectCounters(changes), changes));
         } else {
-          Segment.concatenate(part).forEach(this::appendSegment);
+          Segment.concatenate(part, false).forEach(this::appendSegment);
         }
       }
     }

@@ -127,7 +127,8 @@ class CodecTest {
     Segment joined =
         Iterables.getOnlyElement(
             Segment.concatenate(
-                List.of(toSegment(changes.subList(0, 6)), toSegment(changes.subList(3, 9)))));
+                List.of(toSegment(changes.subList(0, 6)), toSegment(changes.subList(3, 9))),
+                false));
     joined.validateBlock();
     assertThat(joined.decodeBlock()).usingRecursiveComparison().isEqualTo(changes);
   }
@@ -137,7 +138,7 @@ class CodecTest {
     List<Change> changes = createChangesWithHolder(7);
     assertThat(
             Segment.concatenate(
-                List.of(toSegment(changes.subList(0, 6)), toSegment(changes.subList(6, 9)))))
+                List.of(toSegment(changes.subList(0, 6)), toSegment(changes.subList(6, 9))), false))
         .extracting(Segment::rowCount)
         .containsExactly(6L, 3L);
   }

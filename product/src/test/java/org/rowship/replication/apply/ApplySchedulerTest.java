@@ -71,27 +71,6 @@ class ApplySchedulerTest {
   }
 
   @Test
-  void loggedEntriesShareOneTimeoutForTheirBases() throws SQLException {
-    appendEntries(1, 2, BACKLOG_ROW_COUNT);
-    ApplyFailure failure =
-        new ApplyFailure(ApplyFailure.Kind.OTHER, new MissingBaseException("item", ChangeId.NONE));
-    scheduleBatches().forEach(batch -> scheduler.recordResult(batch, failure, nowNanos));
-    ScheduledBatch retry = scheduleOneBatch();
-    assertThat(retry.waitsForBases(1)).isTrue();
-    scheduler.recordResult(retry, failure, nowNanos);
-
-    nowNanos += Duration.ofSeconds(20).toNanos();
-    for (int index = 0; index < 2; index++) {
-      ScheduledBatch batch = scheduleOneBatch();
-      assertThat(batch.waitsForBases(1)).isFalse();
-      scheduler.recordResult(batch, null, nowNanos);
-    }
-
-    appendEntries(1, 1, 1);
-    assertThat(scheduleOneBatch().waitsForBases(1)).isTrue();
-  }
-
-  @Test
   void batchEndsBeforeARefusedSegmentWhoseWaitIsReported() throws SQLException {
     List<LogEntry> entries = appendEntries(1, 3, 1);
     refusedSegments.add(entries.get(1).segment());

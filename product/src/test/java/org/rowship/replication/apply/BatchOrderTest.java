@@ -3,7 +3,6 @@ package org.rowship.replication.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -53,8 +52,7 @@ class BatchOrderTest {
         List.of(new LogEntry(segment, channel, new ChannelPosition(1, 1, 0))),
         true,
         false,
-        new LockPolicy(true, 0, 0, false, false),
-        Set.of());
+        new LockPolicy(true, 0, 0, false, false));
   }
 
   private static List<RowEdit> createEdits(int... keys) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
@@ -36,7 +35,7 @@ class CatchUpCheckpointTest {
       Segment segment = new Segment(1, CounterSet.EMPTY, rowCounts[index], 0, new byte[0], null);
       LogEntry entry = new LogEntry(segment, 1, ChannelPosition.START);
       checkpoint.recordCommit(
-          new ScheduledBatch(List.of(entry), isLive, false, LockPolicy.SHORT_TIMEOUT, Set.of()));
+          new ScheduledBatch(List.of(entry), isLive, false, LockPolicy.SHORT_TIMEOUT));
       if (checkpoint.endInterval()) {
         indexes.add(index);
       }
