@@ -48,6 +48,11 @@ record ClusterLayout(Path root) {
     return getStateDirectory().resolve("ca");
   }
 
+  /** Returns the copy of the credentials that the office's last rebuild has issued. */
+  Path getRebuildCredentials(String officeName) {
+    return getStateDirectory().resolve("tls").resolve(officeName);
+  }
+
   Path getLogDirectory() {
     return getStateDirectory().resolve("logs");
   }

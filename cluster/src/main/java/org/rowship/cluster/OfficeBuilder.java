@@ -12,9 +12,11 @@ import org.rowship.cluster.process.Commands;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.operations.server.ServerTuning;
 import org.rowship.platform.config.NetworkConfig;
+import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.pki.CertificateAuthority;
+import org.rowship.platform.pki.OfficeCredentials;
 
 /** Creates one office's directory by the procedures behind {@code init} and {@code join}. */
 final class OfficeBuilder {
@@ -48,6 +50,7 @@ final class OfficeBuilder {
 
   void rebuildIfMissing() throws IOException {
     if (!LocalCluster.isMissingOrEmpty(office.getDirectory()) && !Files.exists(incompleteMarker)) {
+      replaceRevokedKey();
       return;
     }
     office.kill(ProcessKind.BOTH);
@@ -58,7 +61,29 @@ final class OfficeBuilder {
     } catch (SQLException e) {
       throw new IOException("cannot rebuild " + office.getName() + ": " + e.getMessage(), e);
     }
+    OfficeCredentials.read(getTlsDirectory()).write(layout.getRebuildCredentials(office.getName()));
     Files.delete(incompleteMarker);
+  }
+
+  /**
+   * Enrols a disk from before the last rebuild, as {@code join --keep-database} would. It has taken
+   * the rebuilt disk's directory, so no second server of the office exists.
+   */
+  private void replaceRevokedKey() throws IOException {
+    Path saved = layout.getRebuildCredentials(office.getName());
+    if (Files.exists(saved.resolve(OfficeCredentials.CERTIFICATE_FILE))
+        && Files.exists(getTlsDirectory().resolve(OfficeCredentials.CERTIFICATE_FILE))) {
+      OfficeCredentials rebuilt = OfficeCredentials.read(saved);
+      if (OfficeCredentials.read(getTlsDirectory())
+          .getOfficeKey()
+          .isReplacedBy(rebuilt.getOfficeKey())) {
+        rebuilt.write(getTlsDirectory());
+      }
+    }
+  }
+
+  private Path getTlsDirectory() {
+    return OfficeDirectory.getTlsDirectory(office.getDirectory());
   }
 
   private void createDatabase(Path schemaFile) throws IOException, SQLException {

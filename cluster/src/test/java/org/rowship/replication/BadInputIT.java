@@ -26,6 +26,7 @@ import org.rowship.core.codec.Encoder;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
+import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
@@ -211,7 +212,7 @@ class BadInputIT {
                 null,
                 new InetSocketAddress(proxy.getHost(), proxy.getPort()),
                 0),
-            () -> topology,
+            new MembershipState(2, topology, MembershipState.Saved.EMPTY),
             link -> {
               Arrays.stream(frames).forEach(link::send);
               return listener;

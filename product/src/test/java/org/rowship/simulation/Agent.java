@@ -113,7 +113,7 @@ final class Agent implements OfficeProgress {
             snapshotReceiver,
             new ObservedHistoryCheck(officeId, historyGuard, marks, environment),
             ticker);
-    peers = new Peers(local, this::getTopology, retiredId -> false, link -> null, taskStarter);
+    peers = new Peers(local, this::getTopology, link -> null, taskStarter);
 
     continuity.startSession(this::getSeenVersionVector);
     resumptionStore =

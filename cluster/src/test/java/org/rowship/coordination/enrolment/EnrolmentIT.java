@@ -150,7 +150,10 @@ class EnrolmentIT {
             EnrolmentService.getAuthorityDirectory(cluster.getOffice("head").getDirectory()));
     var aged =
         authority.certifyKey(
-            3, original.certificate().getPublicKey(), Instant.now().minus(Duration.ofDays(365)));
+            3,
+            original.certificate().getPublicKey(),
+            original.getOfficeKey().generation(),
+            Instant.now().minus(Duration.ofDays(365)));
     new OfficeCredentials(original.privateKey(), aged, original.authorityCertificate())
         .write(getTlsDirectory("depot-1"));
     cluster.start("depot-1", ProcessKind.AGENT);
@@ -176,7 +179,10 @@ class EnrolmentIT {
         CertificateAuthority.open(
                 EnrolmentService.getAuthorityDirectory(cluster.getOffice("head").getDirectory()))
             .certifyKey(
-                1, original.certificate().getPublicKey(), Instant.now().plus(Duration.ofDays(400)));
+                1,
+                original.certificate().getPublicKey(),
+                original.getOfficeKey().generation(),
+                Instant.now().plus(Duration.ofDays(400)));
     new OfficeCredentials(original.privateKey(), early, original.authorityCertificate())
         .write(getTlsDirectory("head"));
     cluster.start("head", ProcessKind.AGENT);
@@ -196,6 +202,7 @@ class EnrolmentIT {
             .certifyKey(
                 1,
                 original.certificate().getPublicKey(),
+                original.getOfficeKey().generation(),
                 Instant.now().minus(Duration.ofDays(100)));
     new OfficeCredentials(original.privateKey(), old, original.authorityCertificate())
         .write(getTlsDirectory("head"));

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeRow;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
@@ -68,8 +69,7 @@ class OutdatedTreeIT {
     try (TestCluster cluster = startCluster(PAIR)) {
       cluster.kill("head", ProcessKind.AGENT);
       cluster.executeAsAdmin("head", DELETE_HUB_ROW);
-      Files.deleteIfExists(
-          OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile());
+      Files.deleteIfExists(getTreeFile(cluster.getOffice("head").getDirectory()));
       cluster.start("head", ProcessKind.AGENT);
       String remedy = "rowship office invite NAME --id 2 --parent head";
       Waits.waitUntilAsserted(
@@ -87,7 +87,7 @@ class OutdatedTreeIT {
   @Test
   void savesARetirementAfterAFailedWrite() throws Exception {
     try (TestCluster cluster = startCluster(PAIR)) {
-      Path treeFile = OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile();
+      Path treeFile = getTreeFile(cluster.getOffice("head").getDirectory());
       cluster.kill("head", ProcessKind.AGENT);
       cluster.kill("hub-1", ProcessKind.AGENT);
       Files.deleteIfExists(treeFile);
@@ -110,7 +110,7 @@ class OutdatedTreeIT {
       cluster.kill("depot-1", ProcessKind.AGENT);
       cluster.runCommand("office", "retire", "depot-1", "--refuse-late-edits").assertSuccess();
       cluster.runCommand("wait").assertSuccess();
-      Path treeFile = OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile();
+      Path treeFile = getTreeFile(cluster.getOffice("head").getDirectory());
       Waits.waitUntilAsserted(() -> assertThat(readRetiredIds(treeFile)).containsExactly(3));
       cluster.execute("depot-1", "INSERT INTO item VALUES ('late')");
       cluster.kill("hub-1", ProcessKind.AGENT);
@@ -123,10 +123,11 @@ class OutdatedTreeIT {
       cluster.start("hub-1", ProcessKind.AGENT);
       cluster.waitUntilValue("head", "SELECT retired FROM rowship.office WHERE id = 3", "t");
       assertThat(cluster.queryStrings("head", "TABLE item")).isEmpty();
-      Path rebuiltTreeFile = rebuildHeadOffice(cluster, false).getTreeFile();
+      Path rebuiltTreeFile = getTreeFile(rebuildHeadOffice(cluster, false).getPath());
       assertThat(readRetiredIds(rebuiltTreeFile)).containsExactly(3);
       Files.delete(rebuiltTreeFile);
-      assertThat(readRetiredIds(rebuildHeadOffice(cluster, true).getTreeFile())).containsExactly(3);
+      assertThat(readRetiredIds(getTreeFile(rebuildHeadOffice(cluster, true).getPath())))
+          .containsExactly(3);
     }
   }
 
@@ -138,8 +139,7 @@ class OutdatedTreeIT {
       cluster.kill("hub-1", ProcessKind.AGENT);
       cluster.runCommand("office", "move", "depot-1", "--parent", "head").assertSuccess();
       cluster.runCommand("office", "retire", "hub-1", "--refuse-late-edits").assertSuccess();
-      Path treeFile =
-          OfficeDirectory.open(cluster.getOffice("depot-1").getDirectory()).getTreeFile();
+      Path treeFile = getTreeFile(cluster.getOffice("depot-1").getDirectory());
       Waits.waitUntilAsserted(() -> assertThat(readRetiredIds(treeFile)).containsExactly(2));
       cluster.execute("hub-1", "INSERT INTO item VALUES ('late')");
       backups.restoreBaseBackup(backup);
@@ -167,18 +167,18 @@ class OutdatedTreeIT {
     try (TestCluster cluster = startCluster(PAIR)) {
       cluster.kill("hub-1", ProcessKind.AGENT);
       cluster.kill("head", ProcessKind.AGENT);
-      Path treeFile = OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile();
+      Path treeFile = getTreeFile(cluster.getOffice("head").getDirectory());
       long lostOrigin = (1L << 48) + 1;
-      TreeFile.importRows(
-          treeFile,
-          List.of(new TreeFile.Row(new Office(2, "hub-1", 1, null, false), lostOrigin, 1, false)));
+      new MembershipFiles(treeFile.getParent())
+          .importRows(
+              List.of(new OfficeRow(new Office(2, "hub-1", 1, null, false), lostOrigin, 1, false)));
       cluster.start("head", ProcessKind.AGENT);
       cluster.runCommand("office", "retire", "hub-1").assertSuccess();
       Backups backups = new Backups(cluster, "head");
       Path backup = backups.createBaseBackup();
       cluster.runCommand("office", "retire", "hub-1", "--refuse-late-edits").assertSuccess();
       Waits.waitUntilAsserted(
-          () -> assertThat(readSavedRows(treeFile)).anyMatch(TreeFile.Row::refusesLateEdits));
+          () -> assertThat(readSavedRows(treeFile)).anyMatch(OfficeRow::refusesLateEdits));
       cluster.execute("hub-1", "INSERT INTO item VALUES ('late')");
       backups.restoreBaseBackup(backup);
       cluster.start("head", ProcessKind.BOTH);
@@ -253,16 +253,20 @@ class OutdatedTreeIT {
     return OfficeDirectory.open(directory);
   }
 
+  private static Path getTreeFile(Path directory) {
+    return directory.resolve(OfficeDirectory.TREE_FILE);
+  }
+
   private static List<Integer> readRetiredIds(Path treeFile) throws Exception {
     return readSavedOffices(treeFile).filter(Office::retired).map(Office::id).toList();
   }
 
   private static Stream<Office> readSavedOffices(Path treeFile) throws Exception {
-    return readSavedRows(treeFile).map(TreeFile.Row::office);
+    return readSavedRows(treeFile).map(OfficeRow::office);
   }
 
-  private static Stream<TreeFile.Row> readSavedRows(Path treeFile) throws Exception {
-    return Arrays.stream(Json.decode(Files.readAllBytes(treeFile), TreeFile.Row[].class));
+  private static Stream<OfficeRow> readSavedRows(Path treeFile) throws Exception {
+    return Arrays.stream(Json.decode(Files.readAllBytes(treeFile), OfficeRow[].class));
   }
 
   @Test
@@ -342,7 +346,7 @@ class OutdatedTreeIT {
 
   /** Returns the depot's parent in the head office's {@code tree.json}, or 0 without that row. */
   private static int readSavedParentId(TestCluster cluster) throws Exception {
-    Path file = OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile();
+    Path file = getTreeFile(cluster.getOffice("head").getDirectory());
     return readSavedOffices(file)
         .filter(office -> office.id() == 3)
         .mapToInt(Office::parentId)

@@ -16,13 +16,13 @@ import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.coordination.recovery.RpcSampleClient;
 import org.rowship.core.segment.Mark;
+import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.CloneHandler;
-import org.rowship.platform.link.CloseReason;
 import org.rowship.platform.link.EnrolmentHandler;
 import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkConfig;
@@ -93,13 +93,8 @@ final class Engine implements Replication {
             snapshots.receiver,
             historyGuard,
             Ticker.systemTicker());
-    peers =
-        new Peers(
-            local,
-            office.topology,
-            office.topology::acceptsLateEdits,
-            this::startLateEditSession,
-            tasks);
+    peers = new Peers(local, office.topology, this::startLateEditSession, tasks);
+
     tasks.start("startup", () -> start(tasks));
   }
 
@@ -123,9 +118,7 @@ final class Engine implements Replication {
                   connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin));
     }
     apply.start();
-    LinkManager manager =
-        new LinkManager(
-            getLinkConfig(office.directory), office.topology, peers, office.topology::findRefusal);
+    LinkManager manager = new LinkManager(getLinkConfig(office.directory), office.topology, peers);
     tasks.<AutoCloseable>register(() -> manager.closeAfterFailure(tasks.getCloseCause()));
     links.complete(manager);
     LogWiring.start(office, peers);

@@ -51,7 +51,7 @@ final class LogWiring {
         OfficeContext.REFRESH_INTERVAL,
         connection -> {
           office.topology.expireLostRows(peers::getFirstVersionVector, office.applied.get());
-          office.topology.refresh(connection, office.applied.get());
+          office.membership.refresh(connection);
           office.catalogs.refresh(connection);
           peers.refreshResumption(connection);
           confirmations.storeConfirmed(

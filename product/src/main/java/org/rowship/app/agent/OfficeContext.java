@@ -3,9 +3,9 @@ package org.rowship.app.agent;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import org.rowship.coordination.membership.TreeFile;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.recovery.LocationGuard;
+import org.rowship.core.topology.MembershipState;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
@@ -47,7 +47,8 @@ final class OfficeContext {
 
   final ConnectionPool pool;
   final JobScheduler scheduler;
-  final TopologyCache topology;
+  final MembershipKeeper membership;
+  final MembershipState topology;
   final CatalogCache catalogs;
   final Marks marks;
   final AppliedVersionVector applied;
@@ -77,13 +78,8 @@ final class OfficeContext {
     applied =
         new AppliedVersionVector(
             VersionVectorStore.APPLIED.read(claimConnection), LocalState.hasRows(claimConnection));
-    topology =
-        new TopologyCache(
-            officeId,
-            directory.getNetwork().topology(),
-            new TreeFile(
-                directory.getTreeFile(), officeId, peerId -> marks.get(peerId).versionVector()));
-    topology.refresh(claimConnection, applied.get());
+    membership = new MembershipKeeper(directory, marks, applied, claimConnection);
+    topology = membership.state;
     log =
         new SegmentLog(
             new PostgresSegmentStore(

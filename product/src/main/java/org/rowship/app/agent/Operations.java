@@ -1,6 +1,9 @@
 package org.rowship.app.agent;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.rowship.app.console.ConflictEndpoints;
 import org.rowship.app.console.ConsoleSite;
 import org.rowship.app.console.OverviewEndpoint;
@@ -85,7 +88,10 @@ final class Operations implements AutoCloseable {
             releases::getReleases,
             antiEntropy::getStatus,
             office.topology::getUnknownDialerIds,
-            serverCheck::getFaults,
+            () ->
+                ImmutableList.copyOf(
+                    Iterables.concat(
+                        serverCheck.getFaults(), office.membership.getWaitObstacles())),
             tokens::isRetired);
     Merger merger = ConflictWiring.startMerger(office, replication);
     status.start(pool, office.directory.getTlsDirectory(), merger::getFailures, tasks);
@@ -111,7 +117,9 @@ final class Operations implements AutoCloseable {
                 pool.call(
                     connection ->
                         OfficeTable.readActiveOffices(connection, replication.getTopology())),
-            serverCheck::requestCheck,
+            () ->
+                CompletableFuture.allOf(
+                    serverCheck.requestCheck(), office.membership.getConfirmation()),
             office.topology::getUnknownDialerIds,
             tasks);
     tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));

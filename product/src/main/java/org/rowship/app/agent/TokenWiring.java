@@ -45,8 +45,7 @@ final class TokenWiring {
             engine.getRouter(),
             rpc,
             Engine.getLinkConfig(office.directory),
-            office.topology::listFileOffices,
-            office.topology::setFoundParent);
+            office.topology);
     office.tasks.start("parent-finder", parentFinder::run);
     office.scheduler.schedule("stalled-waits", StalledWaits.INTERVAL, StalledWaits::cancelWaits);
     return new TokenService(

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.app.setup.DumpRestorer;
@@ -14,6 +15,7 @@ import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.enrolment.Invitation;
 import org.rowship.coordination.enrolment.Invitee;
 import org.rowship.coordination.enrolment.SchemaTemplate;
+import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
@@ -171,7 +173,10 @@ final class JoinCommand implements Callable<Integer> {
           if (isHead) {
             authority.write(EnrolmentService.getAuthorityDirectory(setup.getDirectory()));
           }
-          authority.issueCredentials(officeId, tlsDirectory);
+          authority.issueCredentials(
+              officeId,
+              new MembershipFiles(setup.getDirectory()).getNextGeneration(officeId, Instant.now()),
+              tlsDirectory);
         });
   }
 

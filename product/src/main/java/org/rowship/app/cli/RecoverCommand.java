@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.app.setup.AgentPassword;
+import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.recovery.HaltRecovery;
+import org.rowship.core.topology.TreeConfirmation.State;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.text.Units;
 import picocli.CommandLine.Command;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Mixin;
       "Ends the halt of an office that was copied, moved to another host or rolled back. Run it at that office.",
       "First stop any other copy of the office. Never run it on a staging copy: its edits would reach all offices.",
       "A copy then resumes. An office that was rolled back, or has received changes from one, needs a restart of PostgreSQL first. It sets its undelivered edits aside, takes a new copy of the rows, and publishes the edits with 'rowship office adopt'.",
-      "If a restored database refuses the agent's password, the command only sets that password."
+      "If a restored database refuses the agent's password, the command only sets that password. If a restored office waits for its neighbors to confirm the tree, it only ends that wait."
     },
     footer = "  rowship office recover --dry-run")
 final class RecoverCommand extends ReportCommand {
@@ -26,7 +28,8 @@ final class RecoverCommand extends ReportCommand {
 
   @Mixin private SuperuserOption superuser;
 
-  record PasswordResult(boolean setsPassword, boolean dryRun) {}
+  /** The outcome at an office that is not halted. */
+  record Repair(String repaired, boolean dryRun) {}
 
   @Override
   public Integer call() throws IOException, SQLException {
@@ -34,19 +37,29 @@ final class RecoverCommand extends ReportCommand {
     if (AgentPassword.isRefused(directory)) {
       AgentPassword.restorePassword(
           directory, superuser.getDatabase(office, directory), dryRun.isEnabled());
-      json.print(
-          new PasswordResult(true, dryRun.isEnabled()),
-          () ->
-              (dryRun.isEnabled() ? "Would set" : "Set")
-                  + " the agent's password to that in office.yaml.");
+      printRepair("password", "the agent's password, as office.yaml has it");
       return 0;
     }
     try (Connection connection = office.connect()) {
+      MembershipFiles files = new MembershipFiles(directory.getPath());
+      if (Halt.read(connection).isEmpty() && files.readConfirmation() == State.MISSING) {
+        if (!dryRun.isEnabled()) {
+          files.confirmTree();
+        }
+        printRepair("tree", "the tree as confirmed, so that the office admits its children");
+        return 0;
+      }
       HaltRecovery.Result result =
           HaltRecovery.recoverOffice(directory, connection, dryRun.isEnabled());
       json.print(result, () -> "Halted because " + result.cause() + ".\n" + describeEffect(result));
     }
     return 0;
+  }
+
+  private void printRepair(String subject, String description) throws IOException {
+    json.print(
+        new Repair(subject, dryRun.isEnabled()),
+        () -> (dryRun.isEnabled() ? "Would store " : "Stored ") + description + ".");
   }
 
   private static String describeEffect(HaltRecovery.Result result) {

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.enrolment.SchemaTemplate;
-import org.rowship.coordination.membership.TreeFile;
+import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.coordination.recovery.LocationGuard;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
@@ -87,8 +87,8 @@ public record OfficeSetup(
 
   private static OfficeDirectory importRetirements(
       OfficeDirectory office, @Nullable SchemaTemplate template) {
-    if (template != null && template.retirements() != null && !template.retirements().isEmpty()) {
-      TreeFile.importRows(office.getTreeFile(), template.retirements());
+    if (template != null && template.retirements() != null) {
+      new MembershipFiles(office.getPath()).importRows(template.retirements());
     }
     return office;
   }
@@ -118,13 +118,15 @@ public record OfficeSetup(
       }
     }
     credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    OfficeDirectory office = writeDirectory(login == null ? createInstaller().renewLogin() : login);
+    OfficeDirectory office =
+        importRetirements(
+            writeDirectory(login == null ? createInstaller().renewLogin() : login), template);
     try (Connection connection = getDatabase().connect()) {
       if (!StoredFormat.needsUpgrade(connection)) {
         LocationGuard.acceptCopy(office, connection);
       }
     }
-    return importRetirements(office, template);
+    return office;
   }
 
   /** Returns the agent's stored login unless it needs renewal. A running agent goes on using it. */

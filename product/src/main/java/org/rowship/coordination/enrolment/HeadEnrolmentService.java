@@ -8,9 +8,11 @@ import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.OfficeDirectory;
@@ -45,6 +47,8 @@ final class HeadEnrolmentService {
         new Registrar(
             EnrolmentService.getAuthorityDirectory(office.getPath()),
             replication::getTopology,
+            officeId ->
+                new MembershipFiles(office.getPath()).getNextGeneration(officeId, Instant.now()),
             InstantSource.system());
     rpc.register(InvitationRequest.ENDPOINT, this::inviteOffice);
     rpc.register(REDEEM, (senderId, redemption) -> enrolOffice(redemption));

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
@@ -30,13 +31,20 @@ final class Registrar {
 
   private final Path authorityDirectory;
   private final Supplier<Topology> topology;
+  private final IntToLongFunction nextGenerations;
   private final InstantSource clock;
 
   /** {@code redeemedKey} is the public key that used the invitation. */
   record StoredInvitation(
       int format, BigInteger serialNumber, Instant expiresAt, byte @Nullable [] redeemedKey) {}
 
-  Registrar(Path authorityDirectory, Supplier<Topology> topology, InstantSource clock) {
+  /** {@code nextGenerations} returns the generation for a new key of an office. */
+  Registrar(
+      Path authorityDirectory,
+      Supplier<Topology> topology,
+      IntToLongFunction nextGenerations,
+      InstantSource clock) {
+    this.nextGenerations = nextGenerations;
     this.authorityDirectory = authorityDirectory;
     this.topology = topology;
     this.clock = clock;
@@ -81,7 +89,11 @@ final class Registrar {
     }
     X509Certificate certificate =
         CertificateAuthority.open(authorityDirectory)
-            .certifyKey(office.id(), Certificates.parsePublicKey(publicKey), clock.instant());
+            .certifyKey(
+                office.id(),
+                Certificates.parsePublicKey(publicKey),
+                nextGenerations.applyAsLong(office.id()),
+                clock.instant());
     writeInvitation(
         office.id(),
         new StoredInvitation(FORMAT_VERSION, serialNumber, stored.expiresAt(), publicKey));
@@ -95,7 +107,11 @@ final class Registrar {
     current.verify(authority.getCertificate().getPublicKey());
     int officeId = Certificates.getOfficeId(current);
     checkActive(topology.get().findOffice(officeId), "office " + officeId);
-    return authority.certifyKey(officeId, current.getPublicKey(), clock.instant());
+    return authority.certifyKey(
+        officeId,
+        current.getPublicKey(),
+        Certificates.getOfficeKey(current).generation(),
+        clock.instant());
   }
 
   static Office checkActive(@Nullable Office office, String description) {

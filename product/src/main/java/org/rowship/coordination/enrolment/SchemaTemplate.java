@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.OfficeTable;
-import org.rowship.coordination.membership.TreeFile;
 import org.rowship.coordination.migration.CreatedRelations;
+import org.rowship.core.topology.OfficeRow;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.PrivateFiles;
@@ -39,7 +39,7 @@ public record SchemaTemplate(
     SchemaDescription description,
     @Nullable SchemaDescription initialDescription,
     @Nullable SchemaDump dump,
-    @Nullable List<TreeFile.Row> retirements,
+    @Nullable List<OfficeRow> retirements,
     @Nullable String sequenceModes) {
   private static final String INITIAL_DESCRIPTION_FILE = "initial-schema.json";
   private static final String MIGRATION_TABLE = "rowship.migration";

@@ -56,7 +56,7 @@ public final class MembershipEditor {
         office.id(),
         parent.id());
     if (office.parentId() != parent.id()) {
-      recordMove(office, parent.id());
+      recordMove(office.id(), office.parentId(), parent.id());
     }
     endTransaction();
     return new Move(officeName, topology.getName(office.parentId()), parentName, isDryRun);
@@ -82,19 +82,27 @@ public final class MembershipEditor {
         acceptsLateEdits,
         office.id());
     if (!office.retired()) {
-      recordMove(office, Office.NONE);
+      recordMove(office.id(), office.parentId(), Office.NONE);
+    }
+    // An acceptance deletes only the refusals that it knows, and each refusal is a new row.
+    Sql.update(
+        connection,
+        "DELETE FROM rowship.office_move WHERE office_id = ? AND " + OfficeTable.IS_REFUSAL,
+        office.id());
+    if (!acceptsLateEdits) {
+      recordMove(office.id(), Office.NONE, Office.NONE);
     }
     endTransaction();
     return new Retirement(officeName, tokenCount, acceptsLateEdits, isDryRun);
   }
 
-  private void recordMove(Office office, int newParentId) throws SQLException {
+  private void recordMove(int officeId, int oldParentId, int newParentId) throws SQLException {
     Sql.update(
         connection,
         "INSERT INTO rowship.office_move (id, office_id, old_parent_id, new_parent_id)"
             + " VALUES (rowship.next_key(), ?, ?, ?)",
-        office.id(),
-        office.parentId(),
+        officeId,
+        oldParentId,
         newParentId);
   }
 

@@ -5,11 +5,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
+import org.rowship.core.topology.OfficeRow;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.Sql;
 
@@ -18,6 +18,13 @@ public final class OfficeTable {
   /** A concurrent edit can replace a retired row, but not its row in {@code office_move}. */
   static final String HAS_RETIREMENT =
       "id IN (SELECT office_id FROM rowship.office_move WHERE new_parent_id = 0)";
+
+  /** Matches the row of {@code office_move} that refuses late edits. It has neither parent. */
+  static final String IS_REFUSAL = "old_parent_id = 0 AND new_parent_id = 0";
+
+  /** A concurrent edit can replace {@code accepts_late_edits} too, but not that row. */
+  static final String HAS_REFUSAL =
+      "id IN (SELECT office_id FROM rowship.office_move WHERE " + IS_REFUSAL + ")";
 
   private static final String SELECT_COLUMNS =
       "SELECT id, name, parent_id, address, retired OR " + HAS_RETIREMENT;
@@ -48,13 +55,15 @@ public final class OfficeTable {
         .toList();
   }
 
-  public static List<TreeFile.Row> readStampedRows(Connection connection) throws SQLException {
+  public static List<OfficeRow> readStampedRows(Connection connection) throws SQLException {
     return Sql.query(
         connection,
         SELECT_COLUMNS
-            + ", _origin, _origin_counter, retired AND accepts_late_edits FROM rowship.office",
+            + ", _origin, _origin_counter, retired AND accepts_late_edits AND NOT "
+            + HAS_REFUSAL
+            + " FROM rowship.office ORDER BY id",
         row ->
-            new TreeFile.Row(
+            new OfficeRow(
                 readOffice(row),
                 row.getLong(6),
                 row.getLong(7),
@@ -71,12 +80,5 @@ public final class OfficeTable {
         connection,
         "SELECT id, office_id, old_parent_id, new_parent_id FROM rowship.office_move",
         row -> new OfficeMove(row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4)));
-  }
-
-  /** Returns the retired offices that may still hand over their edits. */
-  public static Set<Integer> readLateEditorIds(Connection connection) throws SQLException {
-    return Set.copyOf(
-        Sql.queryInts(
-            connection, "SELECT id FROM rowship.office WHERE retired AND accepts_late_edits"));
   }
 }

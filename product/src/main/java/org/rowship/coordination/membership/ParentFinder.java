@@ -1,22 +1,15 @@
 package org.rowship.coordination.membership;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.Office;
-import org.rowship.core.topology.Topology;
+import org.rowship.core.topology.ParentSearch;
+import org.rowship.core.topology.ParentSearch.Answer;
 import org.rowship.platform.link.AdmissionProbe;
 import org.rowship.platform.link.LinkConfig;
 import org.rowship.platform.routing.Endpoint;
@@ -30,9 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the new parent of an office that was moved but cannot learn of it through the tree. While
- * the head office is unreachable, it asks other offices whether they admit it, and then the parents
- * that they name. The known parent is dialed all the while.
+ * Runs the {@link ParentSearch} while the head office is unreachable. The known parent is dialed
+ * all the while.
  */
 public final class ParentFinder {
   public static final Endpoint<Boolean, Boolean> PING =
@@ -46,13 +38,11 @@ public final class ParentFinder {
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(3);
   private static final Duration PING_INTERVAL = Duration.ofSeconds(30);
   private static final int MAX_INTERVAL_FACTOR = 10;
-  private static final int CHILDLESS_CANDIDATE_COUNT = 3;
 
   private final Replication replication;
   private final Rpc rpc;
   private final LinkConfig config;
-  private final Supplier<List<Office>> fileOffices;
-  private final Consumer<Office> onParentFound;
+  private final MembershipState membership;
   private final AtomicBoolean isRetired = new AtomicBoolean();
   private Deadline nextPing = Deadline.now();
   private int searchCount;
@@ -62,13 +52,12 @@ public final class ParentFinder {
       Router router,
       Rpc rpc,
       LinkConfig config,
-      Supplier<List<Office>> fileOffices,
-      Consumer<Office> onParentFound) {
-    this.fileOffices = fileOffices;
+      MembershipState membership) {
+    this.membership = membership;
     this.replication = replication;
     this.rpc = rpc;
     this.config = config;
-    this.onParentFound = onParentFound;
+
     rpc.register(PING, (senderId, request) -> true);
     router.subscribe(
         RETIRED_TOPIC,
@@ -120,70 +109,30 @@ public final class ParentFinder {
   }
 
   private void searchParent() throws InterruptedException {
-    Topology topology = replication.getTopology();
-    Office parent = topology.findOffice(topology.getParentId(config.officeId()));
-    Deque<Office> candidates = new ArrayDeque<>(listCandidates(topology));
-    Set<String> probedEndpoints = new HashSet<>();
-    String parentEndpoint = parent == null ? "" : getEndpoint(parent);
-    if (replication.isParentConnected()) {
-      probedEndpoints.add(parentEndpoint);
+    Office parent =
+        ParentSearch.findParent(
+            config.officeId(),
+            membership,
+            replication.isParentConnected(),
+            searchCount++,
+            this::probeOffice);
+    if (parent != null) {
+      LOG.info(
+          "{} admits this office as its child, and is now dialed as the parent", parent.name());
+      membership.setFoundParent(parent);
+      searchCount = 0;
     }
-    for (Office candidate = candidates.poll(); candidate != null; candidate = candidates.poll()) {
-      Office member = topology.findOffice(candidate.id());
-      if (candidate.id() == config.officeId()
-          || candidate.retired()
-          || (member != null && member.retired())
-          || !probedEndpoints.add(getEndpoint(candidate))) {
-        continue;
-      }
-      AdmissionProbe.Result result = probeOffice(candidate);
-      if (result.referral() != null) {
-        candidates.addFirst(result.referral());
-      } else if (result.isAdmitted() && !getEndpoint(candidate).equals(parentEndpoint)) {
-        LOG.info(
-            "{} admits this office as its child, and is now dialed as the parent",
-            candidate.name());
-        onParentFound.accept(candidate);
-        searchCount = 0;
-        return;
-      }
-    }
-    searchCount++;
-  }
-
-  private static String getEndpoint(Office office) {
-    return office.id() + "@" + office.address();
   }
 
   /** A socket ignores interrupts, so the probe has its own thread and cannot delay a restart. */
-  private AdmissionProbe.Result probeOffice(Office candidate) throws InterruptedException {
-    CompletableFuture<AdmissionProbe.Result> result =
+  private Answer probeOffice(Office candidate) throws InterruptedException {
+    CompletableFuture<Answer> result =
         CompletableFuture.supplyAsync(
             () -> AdmissionProbe.probeOffice(config, candidate), ThreadPools.getBackgroundPool());
     try {
       return result.get(MIN_INTERVAL.toMillis() * MAX_INTERVAL_FACTOR, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
-      return AdmissionProbe.Result.NO_ANSWER;
+      return Answer.NONE;
     }
-  }
-
-  /** Returns each office that has children, and in rotation a few of the others. */
-  private List<Office> listCandidates(Topology topology) {
-    List<Office> offices = new ArrayList<>(topology.offices());
-    offices.addAll(fileOffices.get());
-    Set<String> endpoints = new HashSet<>();
-    List<Office> candidates = new ArrayList<>();
-    List<Office> childless = new ArrayList<>();
-    for (Office office : offices) {
-      if (office.address() != null && endpoints.add(getEndpoint(office)) && !office.retired()) {
-        (offices.stream().anyMatch(child -> child.parentId() == office.id())
-                ? candidates
-                : childless)
-            .add(office);
-      }
-    }
-    Collections.rotate(childless, searchCount * CHILDLESS_CANDIDATE_COUNT);
-    candidates.addAll(childless.subList(0, Math.min(CHILDLESS_CANDIDATE_COUNT, childless.size())));
-    return candidates;
   }
 }

@@ -75,6 +75,7 @@ public final class HaltRecovery {
     if (isDryRun) {
       connection.rollback();
     } else {
+
       LocationGuard.acceptCopy(directory, connection);
       connection.commit();
     }

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.core.topology.AgentLocation;
 import org.rowship.core.topology.PrimaryHistory;
 import org.rowship.platform.config.Json;
@@ -36,6 +37,7 @@ public final class LocationGuard {
       halt.get().write(connection);
       return;
     }
+    recordRestore(directory, connection, current);
     StateFile<PrimaryHistory> file = openPrimariesFile(directory);
     file.write(
         file.read()
@@ -64,6 +66,17 @@ public final class LocationGuard {
     return message.map(text -> Halt.createForCopy(directory.getOfficeId(), text));
   }
 
+  /** Makes the agent ask its neighbors for the retirements that its disk may have lost. */
+  private static void recordRestore(
+      OfficeDirectory directory, Connection connection, AgentLocation current) throws SQLException {
+    readRecordedLocation(connection)
+        .filter(current::hasRestoredDatabase)
+        .ifPresent(
+            recorded ->
+                new MembershipFiles(directory.getPath())
+                    .recordRestore(current.hasCopiedDirectory(recorded)));
+  }
+
   private static StateFile<PrimaryHistory> openPrimariesFile(OfficeDirectory directory) {
     return new StateFile<>(directory.getPrimariesFile(), PrimaryHistory.class);
   }
@@ -73,9 +86,21 @@ public final class LocationGuard {
     Halt.createForCopy(officeId, FORMER_PRIMARY).write(connection);
   }
 
+  /** Halts a server whose office has joined again with another key, and ends its agent. */
+  public static void haltReplacedServer(Connection connection, OfficeDirectory directory)
+      throws SQLException {
+    Halt halt =
+        Halt.createForCopy(
+            directory.getOfficeId(),
+            "this office has joined again with another key, so this server is replaced; to use its database or deliver its unshipped edits, stop the replacement and run 'rowship join --keep-database' here");
+    halt.write(connection);
+    throw halt.toException();
+  }
+
   /** Ends the halt of a copy, and makes the agent accept the location of its next start. */
   public static void acceptCopy(OfficeDirectory directory, Connection connection)
       throws IOException, SQLException {
+    recordRestore(directory, connection, LocationReader.readLocation(directory, connection));
     Files.deleteIfExists(directory.getPrimariesFile());
     Sql.execute(
         connection,

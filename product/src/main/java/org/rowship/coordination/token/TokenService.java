@@ -33,6 +33,7 @@ public final class TokenService {
             TokenMaintenance.INTERVAL,
             () -> context.pool().run(maintenance::runOnce));
     new QueueService(context, this::getQueues).registerEndpoints(admin);
+    new HolderRecall(context).registerEndpoints(admin);
   }
 
   /** Returns the offices that the tokens here wait for, or none if no table is protected. */

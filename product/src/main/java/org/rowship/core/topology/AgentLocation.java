@@ -54,4 +54,13 @@ public record AgentLocation(
                 && (hasOtherAddress || !host.equals(recorded.host)));
     return isOtherAgent && (hasOtherAddress || database.mayBeCopyOf(recorded.database));
   }
+
+  /** Returns whether the database can have gone back in time since {@code recorded}. */
+  public boolean hasRestoredDatabase(AgentLocation recorded) {
+    return origin != recorded.origin && database.mayBeCopyOf(recorded.database);
+  }
+
+  public boolean hasCopiedDirectory(AgentLocation recorded) {
+    return directory.isCopyOf(recorded.directory);
+  }
 }

@@ -68,7 +68,7 @@ public final class ProbeService {
   /**
    * {@code lossChecks} is {@link LossDetector#requestCheck}, and {@code mergeDrains} is {@link
    * Merger#requestDrain}. A result of {@code serverChecks} completes once the database URL leads to
-   * the agent's own server.
+   * the agent's own server, and the tree is confirmed.
    */
   public ProbeService(
       Replication replication,

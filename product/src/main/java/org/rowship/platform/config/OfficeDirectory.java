@@ -9,7 +9,12 @@ import org.rowship.platform.database.Database;
 public final class OfficeDirectory {
   private static final String SETTINGS_FILE = "office.yaml";
   private static final String NETWORK_FILE = "network.yaml";
-  private static final String TREE_FILE = "tree.json";
+
+  /** The agent's copy of {@code rowship.office}. */
+  public static final String TREE_FILE = "tree.json";
+
+  /** The newest known key of each office. */
+  public static final String KEYS_FILE = "keys.json";
 
   private final Path path;
   private final OfficeSettings settings;
@@ -43,6 +48,7 @@ public final class OfficeDirectory {
       throws IOException {
     Files.createDirectories(path);
     Files.deleteIfExists(path.resolve(TREE_FILE));
+    Files.deleteIfExists(path.resolve(KEYS_FILE));
     network.write(path.resolve(NETWORK_FILE));
     settings.write(path.resolve(SETTINGS_FILE));
     return open(path);
@@ -54,11 +60,6 @@ public final class OfficeDirectory {
 
   public Path getTlsDirectory() {
     return getTlsDirectory(path);
-  }
-
-  /** Returns the agent's copy of {@code rowship.office}. */
-  public Path getTreeFile() {
-    return path.resolve(TREE_FILE);
   }
 
   /** Returns the file that lists the former primaries of the office's database. */

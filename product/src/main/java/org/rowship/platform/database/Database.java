@@ -251,18 +251,15 @@ public final class Database {
    * pg_control_checkpoint} would lag a promotion by one checkpoint.
    */
   public static long readTimeline(Connection connection) throws SQLException {
-    try {
-      String walFileName =
-          Sql.queryString(
-              connection,
-              "SELECT CASE WHEN pg_catalog.pg_is_in_recovery() THEN '00000000' ELSE pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()) END");
-      return Long.parseLong(walFileName.substring(0, 8), 16);
-    } catch (SQLException e) {
-      if (SqlStates.hasState(e, SqlStates.INSUFFICIENT_PRIVILEGE)) {
-        return UNKNOWN_TIMELINE;
-      }
-      throw e;
+    if (!Sql.queryBoolean(
+        connection,
+        "SELECT NOT pg_catalog.pg_is_in_recovery() AND pg_catalog.has_function_privilege('pg_catalog.pg_walfile_name(pg_lsn)', 'EXECUTE') AND pg_catalog.has_function_privilege('pg_catalog.pg_current_wal_lsn()', 'EXECUTE')")) {
+      return UNKNOWN_TIMELINE;
     }
+    String walFileName =
+        Sql.queryString(
+            connection, "SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn())");
+    return Long.parseLong(walFileName.substring(0, 8), 16);
   }
 
   private static void registerAbort(Connection connection, TaskGroup tasks) throws SQLException {

@@ -8,8 +8,9 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import javax.net.ssl.SSLSocket;
-import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.ParentSearch.Answer;
 import org.rowship.platform.pki.Certificates;
 import org.rowship.platform.pki.OfficeCredentials;
 
@@ -19,18 +20,9 @@ public final class AdmissionProbe {
 
   private AdmissionProbe() {}
 
-  /**
-   * The answer of a candidate.
-   *
-   * @param referral the parent that it names as it refuses this office
-   */
-  public record Result(boolean isAdmitted, @Nullable Office referral) {
-    public static final Result NO_ANSWER = new Result(false, null);
-  }
-
-  public static Result probeOffice(LinkConfig config, Office candidate) {
+  public static Answer probeOffice(LinkConfig config, Office candidate) {
     if (candidate.address() == null) {
-      return Result.NO_ANSWER;
+      return Answer.NONE;
     }
     HostAndPort address = HostAndPort.fromString(candidate.address());
     InetSocketAddress proxy = config.socksProxy();
@@ -48,19 +40,19 @@ public final class AdmissionProbe {
                   .createSslContext()
                   .getSocketFactory()
                   .createSocket(socket, address.getHost(), address.getPort(), true);
-      tls.setSSLParameters(Frames.offerTypedClose(tls.getSSLParameters()));
+      tls.setSSLParameters(Frames.offerFormat4(tls.getSSLParameters()));
       DataInputStream input = new DataInputStream(tls.getInputStream());
       int payloadLength = input.readInt() - 1;
       byte type = input.readByte();
       if (Frames.isClose(type) && payloadLength >= 0 && payloadLength <= Link.MAX_FRAME_BYTES) {
         CloseReason reason =
             Frames.decodeClose(type, Unpooled.wrappedBuffer(input.readNBytes(payloadLength)));
-        return new Result(false, reason.findReferral());
+        return new Answer(false, reason.findReferral());
       }
       int certifiedId = Certificates.getOfficeId(Certificates.getPeerCertificate(tls.getSession()));
-      return new Result(type == Frames.HELLO && certifiedId == candidate.id(), null);
+      return new Answer(type == Frames.HELLO && certifiedId == candidate.id(), null);
     } catch (IOException | IllegalArgumentException e) {
-      return Result.NO_ANSWER;
+      return Answer.NONE;
     }
   }
 }

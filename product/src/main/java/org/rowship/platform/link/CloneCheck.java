@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.CloseReason;
 
 /**
  * Tells a child that reconnects from a second agent of that child. While the child's link is

@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -21,7 +22,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeKey;
+import org.rowship.core.topology.Revocations;
+import org.rowship.platform.config.Json;
 import org.rowship.platform.pki.Certificates;
 
 /**
@@ -48,8 +53,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private volatile int peerId;
   private volatile boolean isClosed;
   private @Nullable LinkListener listener;
+  private @Nullable OfficeKey peerKey;
+  private @Nullable Revocations sentRevocations;
   private boolean isAuthenticated;
-  private boolean acceptsTypedClose;
+  private boolean hasFormat4;
   private boolean hasSentHello;
   private boolean isPeerStalled;
   private boolean hasReportedStall;
@@ -178,7 +185,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
     var certificate = Certificates.getPeerCertificate(tlsHandler.engine().getSession());
     isAuthenticated = true;
-    acceptsTypedClose = Frames.acceptsTypedClose(tlsHandler.engine());
+    hasFormat4 = Frames.hasFormat4(tlsHandler.engine());
     if (!isDialed && Certificates.isInvitation(certificate)) {
       EnrolmentChannel enrolment =
           new EnrolmentChannel(certificate, registry.getEnrolmentHandler());
@@ -186,7 +193,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       channel.pipeline().addLast(enrolment).remove(this);
       return;
     }
-    int certifiedId = Certificates.getOfficeId(certificate);
+    peerKey = Certificates.getOfficeKey(certificate);
+    int certifiedId = peerKey.officeId();
     if (isDialed && certifiedId != peerId) {
       closeNow(
           "the parent's address is served by office "
@@ -196,13 +204,27 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       return;
     }
     peerId = certifiedId;
-    if (!registry.checkAdmission(this)) {
-      return;
-    }
-    if (isDialed) {
-      registry.getCloneCheck().startDialedAttempt(this);
-    } else {
-      registry.getCloneCheck().decideAttempt(this);
+    registry.startAttempt(this);
+  }
+
+  /** The TLS handshake must be complete. */
+  OfficeKey getPeerKey() {
+    return Objects.requireNonNull(peerKey);
+  }
+
+  boolean hasFormat4() {
+    return hasFormat4;
+  }
+
+  boolean hasSentHello() {
+    return hasSentHello;
+  }
+
+  /** Sends nothing that this connection has carried, and nothing to a peer of release 0.3.0. */
+  void sendRevocations(Revocations revocations) {
+    if (hasFormat4 && !revocations.equals(sentRevocations)) {
+      sentRevocations = revocations;
+      writeFrame(Frames.encodeFrame(Frames.REVOCATIONS, Json.encode(revocations)));
     }
   }
 
@@ -221,10 +243,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     byte type = frame.isReadable() ? frame.readByte() : 0;
     if (Frames.isClose(type)) {
       CloseReason reason = Frames.decodeClose(type, frame);
+      registry.recordPeerRefusal(this, reason);
       finishClose(reason.withText(CLOSED_BY_PEER + reason.text()));
       closeChannel();
     } else if (listener == null && type == Frames.HELLO) {
       openLink(Frames.decodeHello(frame));
+    } else if (hasFormat4 && type == Frames.REVOCATIONS) {
+      registry.recordRevocations(this, Json.decode(ByteBufUtil.getBytes(frame), Revocations.class));
     } else if (listener != null && type == Frames.DATA) {
       listener.onFrame(ByteBufUtil.getBytes(frame));
     } else if (listener != null && (type == Frames.HEARTBEAT || type == Frames.STALLED)) {
@@ -247,6 +272,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       channel.pipeline().addFirst(new BandwidthLimiter(channel, cap));
     }
     listener = registry.openLink(this);
+    registry.sendRevocations();
   }
 
   @Override
@@ -272,7 +298,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       flushFrames();
       var unusedWrite =
           channel
-              .writeAndFlush(Frames.encodeClose(reason, acceptsTypedClose))
+              .writeAndFlush(Frames.encodeClose(reason, hasFormat4))
               .addListener(ChannelFutureListener.CLOSE);
       var unusedTimeout =
           channel

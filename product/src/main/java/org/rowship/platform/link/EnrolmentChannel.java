@@ -9,6 +9,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.rowship.core.topology.CloseReason;
 
 /** The parent's end of an invited office's connection: one request and one response. */
 final class EnrolmentChannel extends SimpleChannelInboundHandler<ByteBuf> {

@@ -3,6 +3,7 @@ package org.rowship.platform.link;
 import com.google.common.primitives.Longs;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Office;
 
 /** Derives a {@link CloseReason} from the text that a peer of release 0.3.0 has sent. */

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
+import org.rowship.core.topology.CloseReason;
 import org.rowship.platform.config.Json;
 
 /** The transport's wire format inside TLS: a 32-bit length, a type byte and the payload. */
@@ -36,6 +37,12 @@ final class Frames {
   static final byte TYPED_CLOSE = 7;
 
   /**
+   * After {@link #APPLICATION_PROTOCOL}: the sender's {@code Revocations} in JSON. It is a child's
+   * first frame, and a parent sends it only on an open link.
+   */
+  static final byte REVOCATIONS = 8;
+
+  /**
    * Both sides name it in the TLS handshake (ALPN) from format 4, so each knows the other's frames
    * before the first refusal. Release 0.3.0 ignores it.
    */
@@ -51,14 +58,14 @@ final class Frames {
 
   private Frames() {}
 
-  /** Returns {@code parameters} with the offer of {@link #TYPED_CLOSE}. */
-  static SSLParameters offerTypedClose(SSLParameters parameters) {
+  /** Returns {@code parameters} with the offer of {@link #APPLICATION_PROTOCOL}. */
+  static SSLParameters offerFormat4(SSLParameters parameters) {
     parameters.setApplicationProtocols(new String[] {APPLICATION_PROTOCOL});
     return parameters;
   }
 
   /** {@code engine} must have completed its handshake. */
-  static boolean acceptsTypedClose(SSLEngine engine) {
+  static boolean hasFormat4(SSLEngine engine) {
     return APPLICATION_PROTOCOL.equals(engine.getApplicationProtocol());
   }
 

@@ -5,11 +5,6 @@ package org.rowship.platform.link;
 public interface LinkAcceptor {
   LinkListener onOpen(Link link);
 
-  /** Returns whether the retired office {@code retiredId} may connect to hand over its edits. */
-  default boolean acceptsLateEdits(int retiredId) {
-    return false;
-  }
-
   /** Takes over the link from a retired office, which must not get any rows. */
   default LinkListener onOpenRetired(Link link) {
     throw new IllegalStateException("office " + link.getPeerId() + " is retired");

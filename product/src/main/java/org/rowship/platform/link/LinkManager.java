@@ -18,10 +18,10 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.CloseReason;
+import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.Office;
-import org.rowship.core.topology.Topology;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,29 +43,23 @@ public final class LinkManager implements AutoCloseable {
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   /**
-   * Starts listening and dialing. {@code topology} is polled and must not block.
+   * Starts listening and dialing.
    *
    * @throws UncheckedIOException if the credentials are unusable or the address cannot be bound
    */
-  public LinkManager(LinkConfig config, Supplier<Topology> topology, LinkAcceptor acceptor) {
-    this(config, topology, acceptor, (peerId, isDialed) -> null);
-  }
-
-  /** Also refuses the peers that {@code peerCheck} refuses, from the first connection on. */
-  public LinkManager(
-      LinkConfig config, Supplier<Topology> topology, LinkAcceptor acceptor, PeerCheck peerCheck) {
+  public LinkManager(LinkConfig config, MembershipState membership, LinkAcceptor acceptor) {
     this.config = config;
     try {
       tlsHandlers = new TlsHandlerFactory(config);
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
-    registry = new LinkRegistry(config.officeId(), topology, acceptor, peerCheck);
+    registry = new LinkRegistry(membership, acceptor);
     eventLoop =
         new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("link", true), NioIoHandler.newFactory())
             .next();
-    dialer = new ParentDialer(config, topology, eventLoop, registry, tlsHandlers);
+    dialer = new ParentDialer(config, membership, eventLoop, registry, tlsHandlers);
     if (config.listenAddress() != null) {
       bindListener(config.listenAddress());
     }
@@ -147,6 +141,7 @@ public final class LinkManager implements AutoCloseable {
           connection.checkLiveness();
         }
       }
+      registry.sendRevocations();
       registry.getCloneCheck().decidePendingAttempts();
       dialer.dialIfNeeded();
     } catch (RuntimeException e) {

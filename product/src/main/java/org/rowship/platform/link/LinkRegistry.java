@@ -8,21 +8,24 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Admission;
+import org.rowship.core.topology.CloseReason;
+import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.Office;
-import org.rowship.core.topology.Topology;
+import org.rowship.core.topology.Revocations;
 
-/** Decides which connections become links, and keeps at most one for each peer. */
+/**
+ * Turns the connections that {@link MembershipState} admits into links, at most one for each peer.
+ */
 final class LinkRegistry {
   // Static, because the agent creates a new manager for each database session.
   private static final ThrottledLog STATE_LOG = new ThrottledLog(10, Duration.ofHours(1));
   private static final ThrottledLog FAILURE_LOG = new ThrottledLog(1, Duration.ofHours(6));
 
-  private final int officeId;
-  private final Supplier<Topology> topology;
+  private final MembershipState membership;
   private final LinkAcceptor acceptor;
-  private final PeerCheck peerCheck;
+
   private final Set<Connection> connections = new HashSet<>();
   private final Set<Connection> retiredLinks = new HashSet<>();
   private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
@@ -34,11 +37,8 @@ final class LinkRegistry {
           CompletableFuture.failedFuture(
               new IllegalStateException("the agent is starting; try again"));
 
-  LinkRegistry(
-      int officeId, Supplier<Topology> topology, LinkAcceptor acceptor, PeerCheck peerCheck) {
-    this.peerCheck = peerCheck;
-    this.officeId = officeId;
-    this.topology = topology;
+  LinkRegistry(MembershipState membership, LinkAcceptor acceptor) {
+    this.membership = membership;
     this.acceptor = acceptor;
   }
 
@@ -76,40 +76,72 @@ final class LinkRegistry {
     connections.add(connection);
   }
 
-  /**
-   * Closes {@code connection} and returns false unless its peer is the parent, a child, or a
-   * retired office that may hand over its edits.
-   */
-  boolean checkAdmission(Connection connection) {
-    if (!connection.isOpen()) {
-      CloseReason refusal = peerCheck.findRefusal(connection.getPeerId(), connection.isDialed());
-      if (refusal != null) {
-        connection.closeNow(refusal);
-        return false;
+  /** A child of format 4 states its revocations first, because they can confirm the tree. */
+  void startAttempt(Connection connection) {
+    membership.recordPeer(connection.getPeerKey(), connection.isDialed());
+    Connection link = findLink(connection.getPeerId());
+    if (link != null) {
+      // It ends if the attempt has a newer key.
+      checkAdmission(link);
+    }
+    if (!connection.hasFormat4()) {
+      recordRevocations(connection, Revocations.EMPTY);
+    } else if (!(decideAdmission(connection) instanceof Admission.Unconfirmed)) {
+      continueAttempt(connection);
+    }
+  }
+
+  void recordRevocations(Connection connection, Revocations revocations) {
+    membership.recordRevocations(connection.getPeerKey(), revocations);
+    if (!connection.isOpen() && !connection.hasSentHello()) {
+      continueAttempt(connection);
+    }
+  }
+
+  private void continueAttempt(Connection connection) {
+    if (!checkAdmission(connection)) {
+      return;
+    } else if (connection.isDialed()) {
+      connection.sendRevocations(membership.getRevocations());
+      cloneCheck.startDialedAttempt(connection);
+    } else {
+      cloneCheck.decideAttempt(connection);
+    }
+  }
+
+  /** Tells each member whose link is open what has changed. */
+  void sendRevocations() {
+    Revocations revocations = membership.getRevocations();
+    for (Connection link : List.copyOf(linksByPeerId.values())) {
+      if (!retiredLinks.contains(link)) {
+        link.sendRevocations(revocations);
       }
     }
-    Topology current = topology.get();
-    int childId = connection.isDialed() ? officeId : connection.getPeerId();
-    int parentId = connection.isDialed() ? connection.getPeerId() : officeId;
-    Office child = current.findOffice(childId);
-    Office parent = current.findOffice(parentId);
-    if (child == null || parent == null) {
-      connection.closeNow(
-          "office " + (child == null ? childId : parentId) + " is not a member of the network");
-    } else if (child.retired()
-        && !parent.retired()
-        && (connection.isDialed() || acceptor.acceptsLateEdits(childId))) {
-      // Only the parent decides, because a retired office does not learn of a later choice.
-      if (!connection.isDialed() && connection.isOpen() && !retiredLinks.contains(connection)) {
-        connection.closeNow(CloseReason.ofRetirement(child));
-      }
-    } else if (child.retired() || parent.retired()) {
-      connection.closeNow(CloseReason.ofRetirement(child.retired() ? child : parent));
-    } else if (child.parentId() != parentId) {
-      connection.closeNow(
-          CloseReason.ofWrongParent(child, parent, current.findOffice(child.parentId())));
+  }
+
+  void recordPeerRefusal(Connection connection, CloseReason reason) {
+    membership.recordRefusal(connection.getPeerKey(), reason);
+  }
+
+  /** Closes {@code connection} and returns false unless it may become or stay a link. */
+  boolean checkAdmission(Connection connection) {
+    Admission admission = decideAdmission(connection);
+    if (admission instanceof Admission.Refused refused) {
+      connection.closeNow(refused.reason());
+    } else if (admission instanceof Admission.Unconfirmed unconfirmed) {
+      connection.closeNow(unconfirmed.reason());
+    } else if (admission instanceof Admission.LateEdits late
+        && !connection.isDialed()
+        && connection.isOpen()
+        && !retiredLinks.contains(connection)) {
+      // The link is a member's, and would go on delivering rows.
+      connection.closeNow(CloseReason.ofRetirement(late.child()));
     }
     return !connection.isClosed();
+  }
+
+  private Admission decideAdmission(Connection connection) {
+    return membership.decideAdmission(connection.getPeerKey(), connection.isDialed());
   }
 
   /** Makes {@code connection} its peer's link, in place of any older link or concurrent attempt. */
@@ -125,8 +157,8 @@ final class LinkRegistry {
       cancelAttempts(connection);
     }
     lastReasons.remove(peerId);
-    STATE_LOG.logMessage("Link to " + topology.get().getName(peerId) + " is up");
-    Office peer = topology.get().findOffice(peerId);
+    STATE_LOG.logMessage("Link to " + membership.get().getName(peerId) + " is up");
+    Office peer = membership.get().findOffice(peerId);
     if (peer != null && peer.retired()) {
       retiredLinks.add(connection);
       return acceptor.onOpenRetired(connection);
@@ -150,7 +182,7 @@ final class LinkRegistry {
     if (linksByPeerId.remove(peerId, connection)) {
       lastReasons.put(peerId, reason);
       STATE_LOG.logMessage(
-          "Link to " + topology.get().getName(peerId) + " is down: " + reason.text());
+          "Link to " + membership.get().getName(peerId) + " is down: " + reason.text());
     } else if (peerId != Office.NONE) {
       recordFailure(peerId, reason);
       cloneCheck.checkCloseReason(connection, reason);
@@ -164,7 +196,8 @@ final class LinkRegistry {
   void recordFailure(int peerId, CloseReason reason) {
     if (!linksByPeerId.containsKey(peerId)) {
       lastReasons.put(peerId, reason);
-      FAILURE_LOG.logMessage("No link to " + topology.get().getName(peerId) + ": " + reason.text());
+      FAILURE_LOG.logMessage(
+          "No link to " + membership.get().getName(peerId) + ": " + reason.text());
     }
   }
 }

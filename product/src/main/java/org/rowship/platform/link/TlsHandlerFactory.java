@@ -59,7 +59,7 @@ final class TlsHandlerFactory {
     engine.setUseClientMode(isClient);
     engine.setNeedClientAuth(true);
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-    engine.setSSLParameters(Frames.offerTypedClose(engine.getSSLParameters()));
+    engine.setSSLParameters(Frames.offerFormat4(engine.getSSLParameters()));
     SslHandler handler = new SslHandler(engine);
     handler.setHandshakeTimeoutMillis(0); // Connection enforces the timeouts.
     return handler;

@@ -1,5 +1,6 @@
 package org.rowship.platform.pki;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -16,6 +17,8 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.KeyUsage;
@@ -92,20 +95,34 @@ public final class CertificateAuthority {
 
   /** Writes a new key and certificate for {@code officeId} to {@code tlsDirectory}. */
   public void issueCredentials(int officeId, Path tlsDirectory) throws IOException {
+    issueCredentials(officeId, System.currentTimeMillis(), tlsDirectory);
+  }
+
+  /** {@code generation} is that of {@link org.rowship.core.topology.OfficeKey}. */
+  public void issueCredentials(int officeId, long generation, Path tlsDirectory)
+      throws IOException {
     KeyPair keys = Certificates.generateKeyPair();
     new OfficeCredentials(
-            keys.getPrivate(), certifyKey(officeId, keys.getPublic(), Instant.now()), certificate)
+            keys.getPrivate(),
+            certifyKey(officeId, keys.getPublic(), generation, Instant.now()),
+            certificate)
         .write(tlsDirectory);
   }
 
   /** Returns a certificate that binds {@code publicKey} to {@code officeId}. */
-  public X509Certificate certifyKey(int officeId, PublicKey publicKey, Instant issuedAt)
-      throws IOException {
+  public X509Certificate certifyKey(
+      int officeId, PublicKey publicKey, long generation, Instant issuedAt) throws IOException {
     if (officeId < 1 || officeId > Office.MAX_ID) {
       throw new IllegalArgumentException(
           "officeId " + officeId + " is outside 1 to " + Office.MAX_ID);
     }
-    return certifySubject(Certificates.getSubject(officeId), publicKey, issuedAt);
+    return signCertificate(
+        createLeafBuilder(Certificates.getSubject(officeId), publicKey, issuedAt)
+            .addExtension(
+                new ASN1ObjectIdentifier(Certificates.GENERATION_OID),
+                false,
+                new DEROctetString(Longs.toByteArray(generation))),
+        privateKey);
   }
 
   /** Returns new credentials with which an invited office authenticates its enrolment request. */
@@ -113,22 +130,22 @@ public final class CertificateAuthority {
     KeyPair keys = Certificates.generateKeyPair();
     return new OfficeCredentials(
         keys.getPrivate(),
-        certifySubject(Certificates.INVITATION_SUBJECT, keys.getPublic(), Instant.now()),
+        signCertificate(
+            createLeafBuilder(Certificates.INVITATION_SUBJECT, keys.getPublic(), Instant.now()),
+            privateKey),
         certificate);
   }
 
-  private X509Certificate certifySubject(
+  private X509v3CertificateBuilder createLeafBuilder(
       X500Principal subject, PublicKey publicKey, Instant issuedAt) throws IOException {
-    X509v3CertificateBuilder builder =
-        createBuilder(
-                certificate.getSubjectX500Principal(),
-                subject,
-                publicKey,
-                issuedAt,
-                Certificates.OFFICE_LIFETIME)
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
-    return signCertificate(builder, privateKey);
+    return createBuilder(
+            certificate.getSubjectX500Principal(),
+            subject,
+            publicKey,
+            issuedAt,
+            Certificates.OFFICE_LIFETIME)
+        .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
   }
 
   private static X509v3CertificateBuilder createBuilder(

@@ -1,8 +1,10 @@
 package org.rowship.platform.pki;
 
+import com.google.common.hash.Hashing;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.rowship.core.topology.OfficeKey;
 import org.rowship.platform.config.PrivateFiles;
 
 /** The formats of keys (P-256, PKCS #8 DER) and certificates (X.509 PEM). */
@@ -40,6 +43,9 @@ public final class Certificates {
       Pattern.compile(SUBJECT_PREFIX + "([1-9][0-9]{0,4})");
 
   static final X500Principal INVITATION_SUBJECT = new X500Principal("CN=rowship-invitation");
+
+  /** The extension whose value is an OCTET STRING with the 64 bits of the key's generation. */
+  static final String GENERATION_OID = "2.25.94027561398233110487412395561786437202";
 
   private Certificates() {}
 
@@ -58,6 +64,17 @@ public final class Certificates {
       throw new IllegalArgumentException("certificate subject " + subject + " is not an office");
     }
     return Integer.parseInt(matcher.group(1));
+  }
+
+  /** A certificate of format 3 states no generation, so the time of its issue takes that role. */
+  public static OfficeKey getOfficeKey(X509Certificate certificate) {
+    byte[] extension = certificate.getExtensionValue(GENERATION_OID);
+    return new OfficeKey(
+        getOfficeId(certificate),
+        Hashing.sha256().hashBytes(certificate.getPublicKey().getEncoded()).toString(),
+        extension == null
+            ? certificate.getNotAfter().toInstant().minus(OFFICE_LIFETIME).toEpochMilli()
+            : ByteBuffer.wrap(extension).getLong(extension.length - Long.BYTES));
   }
 
   public static X509Certificate getPeerCertificate(SSLSession session)

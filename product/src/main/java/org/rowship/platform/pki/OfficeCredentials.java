@@ -10,6 +10,7 @@ import java.security.cert.X509Certificate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.rowship.core.topology.OfficeKey;
 import org.rowship.platform.config.PrivateFiles;
 
 /** The contents of an office's TLS directory. */
@@ -36,6 +37,10 @@ public record OfficeCredentials(
     PrivateFiles.writeBytes(tlsDirectory.resolve(KEY_FILE), privateKey.getEncoded());
     Certificates.writeCertificate(tlsDirectory.resolve(AUTHORITY_FILE), authorityCertificate);
     Certificates.writeCertificate(tlsDirectory.resolve(CERTIFICATE_FILE), certificate);
+  }
+
+  public OfficeKey getOfficeKey() {
+    return Certificates.getOfficeKey(certificate);
   }
 
   public int getOfficeId() {

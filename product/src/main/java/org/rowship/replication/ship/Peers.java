@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.ChannelPosition;
@@ -36,7 +35,7 @@ public final class Peers implements LinkAcceptor {
   private final int officeId;
   private final LocalOffice local;
   private final Supplier<Topology> topology;
-  private final IntPredicate acceptsLateEdits;
+
   private final Function<Link, LinkListener> lateEditSessions;
   private final TaskStarter tasks;
   private final TreeRouter router;
@@ -47,11 +46,10 @@ public final class Peers implements LinkAcceptor {
   public Peers(
       LocalOffice local,
       Supplier<Topology> topology,
-      IntPredicate acceptsLateEdits,
       Function<Link, LinkListener> lateEditSessions,
       TaskStarter tasks) {
     this.lateEditSessions = lateEditSessions;
-    this.acceptsLateEdits = acceptsLateEdits;
+
     officeId = ChangeId.getOfficeId(local.origin());
     this.local = local;
     this.topology = topology;
@@ -94,11 +92,6 @@ public final class Peers implements LinkAcceptor {
             router::routeMessage);
     peer.session = session;
     return session;
-  }
-
-  @Override
-  public boolean acceptsLateEdits(int retiredId) {
-    return acceptsLateEdits.test(retiredId);
   }
 
   @Override

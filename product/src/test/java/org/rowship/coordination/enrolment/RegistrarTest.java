@@ -35,7 +35,7 @@ class RegistrarTest {
 
   /** Each call uses a new instance, as after a restart. */
   private Registrar openRegistrar() {
-    return new Registrar(directory, () -> topology, () -> now);
+    return new Registrar(directory, () -> topology, officeId -> now.toEpochMilli(), () -> now);
   }
 
   private Invitation createInvitation() throws Exception {
@@ -85,7 +85,7 @@ class RegistrarTest {
 
     X509Certificate foreign =
         CertificateAuthority.create(directory.resolve("other"))
-            .certifyKey(2, current.getPublicKey(), now);
+            .certifyKey(2, current.getPublicKey(), 1, now);
     assertThatThrownBy(() -> openRegistrar().renewCertificate(foreign))
         .isInstanceOf(SignatureException.class);
     assertThatThrownBy(

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeKey;
 import org.rowship.platform.pki.OfficeCredentials;
 
 class CloseReasonTest {
@@ -86,19 +88,13 @@ class CloseReasonTest {
 
   @Test
   void linkCarriesAKindThatItsTextDoesNotState(@TempDir Path directory) throws Exception {
-    CloseReason refusal = new CloseReason(CloseReason.Kind.NOT_A_CHILD, "refused", HUB, 0);
-    try (TestNetwork network = new TestNetwork(directory);
-        LinkManager unused =
-            new LinkManager(
-                new LinkConfig(1, network.getTlsDirectory(1), network.headAddress, null, 0),
-                () -> network.topology,
-                link -> {
-                  throw new AssertionError("the peer was admitted");
-                },
-                (peerId, isDialed) -> refusal)) {
+    try (TestNetwork network = new TestNetwork(directory)) {
+      network.topology = network.getTopologyWith(new Office(2, "hub", 1, HUB.address(), false));
+      OfficeKey newerKey = new OfficeKey(3, "hash", Long.MAX_VALUE);
+      network.startOffice(1).membership.recordPeer(newerKey, /* isDialed= */ false);
       TestOffice depot = network.startOffice(3);
-      depot.waitForError(1, "closed by the peer: refused");
-      assertThat(depot.manager.getLastCloseReason(1).findReferral()).isEqualTo(HUB);
+      depot.waitForError(1, "closed by the peer: depot-1 has joined again");
+      assertThat(depot.manager.getLastCloseReason(1).key()).isEqualTo(newerKey);
       LinkConfig config = new LinkConfig(4, network.getTlsDirectory(4), null, null, 0);
       assertThat(AdmissionProbe.probeOffice(config, network.topology.getHead()).referral())
           .isEqualTo(HUB);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeKey;
 import org.rowship.platform.pki.CertificateAuthority;
 import org.rowship.platform.pki.Certificates;
 import org.rowship.platform.pki.OfficeCredentials;
@@ -111,6 +112,7 @@ class LinkManagerTest {
     TestOffice depot = network.startOffice(3, network.topology);
     takeEvent(head.links);
     network.topology = network.getTopologyWith(new Office(3, "depot-1", 1, null, true));
+    head.setTopology(network.topology);
     assertThat(takeEvent(depot.closeReasons)).contains("depot-1 is retired");
     depot.close();
     network
@@ -125,7 +127,7 @@ class LinkManagerTest {
     CertificateAuthority other = CertificateAuthority.create(network.directory.resolve("other"));
     new OfficeCredentials(
             keys.getPrivate(),
-            other.certifyKey(2, keys.getPublic(), Instant.now()),
+            other.certifyKey(2, keys.getPublic(), 1, Instant.now()),
             network.authority.getCertificate())
         .write(network.getTlsDirectory(2));
     TestOffice head = network.startOffice(1);
@@ -169,11 +171,32 @@ class LinkManagerTest {
     assertThat(head.closeReasons).isEmpty();
   }
 
+  @Test
+  void closesAndRefusesTheLinkOfAReplacedKey() throws Exception {
+    TestOffice head = network.startOffice(1);
+    OfficeKey oldKey = OfficeCredentials.read(network.getTlsDirectory(2)).getOfficeKey();
+    TestOffice replaced = network.startOffice(2);
+    TestOffice depot = network.startOffice(3);
+    takeEvent(head.links);
+    takeEvent(head.links);
+    Path tlsDirectory = network.directory.resolve("replacement");
+    network.authority.issueCredentials(2, oldKey.generation() + 1, tlsDirectory);
+    network.startOffice(new LinkConfig(2, tlsDirectory, null, null, 0));
+    assertThat(takeEvent(replaced.closeReasons)).contains("joined again with another key");
+    assertThat(replaced.membership.findNewerKey(oldKey)).isNotNull();
+    takeEvent(head.links);
+    assertThat(depot.closeReasons).isEmpty();
+  }
+
   private void writeCertificate(int officeId, Instant issuedAt) throws IOException {
-    KeyPair keys = Certificates.generateKeyPair();
+    OfficeCredentials current = OfficeCredentials.read(network.getTlsDirectory(officeId));
     new OfficeCredentials(
-            keys.getPrivate(),
-            network.authority.certifyKey(officeId, keys.getPublic(), issuedAt),
+            current.privateKey(),
+            network.authority.certifyKey(
+                officeId,
+                current.certificate().getPublicKey(),
+                current.getOfficeKey().generation(),
+                issuedAt),
             network.authority.getCertificate())
         .write(network.getTlsDirectory(officeId));
   }

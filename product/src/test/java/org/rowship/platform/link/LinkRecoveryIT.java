@@ -73,7 +73,7 @@ class LinkRecoveryIT {
     try (TestOffice slow =
         new TestOffice(
             new LinkConfig(3, network.getTlsDirectory(3), null, null, 900),
-            () -> network.getTopologyWith(directHead))) {
+            network.getTopologyWith(directHead))) {
       takeEvent(slow.links).send(new byte[16_000]);
       assertThat(takeEvent(head.frames)).hasSize(16_000);
       assertThat(slow.closeReasons).isEmpty();

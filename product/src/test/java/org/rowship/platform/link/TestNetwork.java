@@ -55,14 +55,13 @@ final class TestNetwork implements AutoCloseable {
   }
 
   TestOffice startOffice(LinkConfig config) {
-    return addOffice(new TestOffice(config, () -> topology));
+    return addOffice(new TestOffice(config, topology));
   }
 
   TestOffice startOffice(int officeId, Topology fixedTopology) {
     return addOffice(
         new TestOffice(
-            new LinkConfig(officeId, getTlsDirectory(officeId), null, null, 0),
-            () -> fixedTopology));
+            new LinkConfig(officeId, getTlsDirectory(officeId), null, null, 0), fixedTopology));
   }
 
   private TestOffice addOffice(TestOffice office) {

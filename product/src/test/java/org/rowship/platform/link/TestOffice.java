@@ -6,8 +6,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import org.rowship.core.topology.MembershipState;
+import org.rowship.core.topology.OfficeRow;
 import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
 
 /** A link manager that records its events. The frame "poison" makes its listener throw. */
 final class TestOffice implements AutoCloseable, LinkListener {
@@ -15,16 +17,28 @@ final class TestOffice implements AutoCloseable, LinkListener {
   final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
   final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
   final LinkManager manager;
+  final MembershipState membership;
 
-  TestOffice(LinkConfig config, Supplier<Topology> topology) {
+  TestOffice(LinkConfig config, Topology topology) {
+    membership = new MembershipState(config.officeId(), topology, MembershipState.Saved.EMPTY);
     manager =
         new LinkManager(
             config,
-            topology,
+            membership,
             link -> {
               links.add(link);
               return this;
             });
+  }
+
+  /** Each retired office has its late edits refused. */
+  void setTopology(Topology topology) {
+    membership.setStoredRows(
+        topology.offices().stream()
+            .map(office -> new OfficeRow(office, 1L << 48, 1, office.retired()))
+            .toList(),
+        VersionVector.EMPTY,
+        peerId -> VersionVector.EMPTY);
   }
 
   static <T> T takeEvent(BlockingQueue<T> events) throws InterruptedException {

@@ -1,18 +1,19 @@
-package org.rowship.platform.link;
+package org.rowship.core.topology;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.topology.Office;
 
 /**
  * Why a connection ends. Programs decide by {@code kind} and its fields, and {@code text} is for
- * operators. A peer of release 0.3.0 exchanges only the text, so {@link Format3CloseText} depends
+ * operators. A peer of release 0.3.0 exchanges only the text, so {@code Format3CloseText} depends
  * on the wording of the factory methods for the kinds that it knows.
  *
  * @param office the office that {@code kind} describes
  * @param priority of the connected agent, for {@link Kind#CLONE}
+ * @param key the one that has replaced the peer's, for {@link Kind#REPLACED_KEY}
  */
-public record CloseReason(Kind kind, String text, @Nullable Office office, long priority) {
+public record CloseReason(
+    Kind kind, String text, @Nullable Office office, long priority, @Nullable OfficeKey key) {
   /** It is sent by name. A peer reads a name that it does not know as {@link #OTHER}. */
   public enum Kind {
     /** No decision depends on the reason. */
@@ -23,7 +24,9 @@ public record CloseReason(Kind kind, String text, @Nullable Office office, long 
     /** {@code office} is retired. */
     RETIRED,
     /** Another agent of the dialer's office is connected. */
-    CLONE
+    CLONE,
+    /** The peer's office has enrolled again, with {@code key}. */
+    REPLACED_KEY
   }
 
   /** Creates a reason whose {@code kind} has no fields. */
@@ -31,11 +34,24 @@ public record CloseReason(Kind kind, String text, @Nullable Office office, long 
     this(kind, text, null, 0);
   }
 
+  public CloseReason(Kind kind, String text, @Nullable Office office, long priority) {
+    this(kind, text, office, priority, null);
+  }
+
+  static CloseReason ofReplacedKey(String officeName, OfficeKey key) {
+    return new CloseReason(
+        Kind.REPLACED_KEY,
+        officeName + " has joined again with another key, so its earlier server is refused",
+        null,
+        0,
+        key);
+  }
+
   public static CloseReason ofText(String text) {
     return new CloseReason(Kind.OTHER, text);
   }
 
-  static CloseReason ofWrongParent(Office child, Office dialed, @Nullable Office parent) {
+  public static CloseReason ofWrongParent(Office child, Office dialed, @Nullable Office parent) {
     String text = child.name() + " is not a child of " + dialed.name();
     if (parent == null || parent.address() == null) {
       return new CloseReason(Kind.NOT_A_CHILD, text);
@@ -53,11 +69,11 @@ public record CloseReason(Kind kind, String text, @Nullable Office office, long 
         0);
   }
 
-  static CloseReason ofRetirement(Office office) {
+  public static CloseReason ofRetirement(Office office) {
     return new CloseReason(Kind.RETIRED, office.name() + " is retired", office, 0);
   }
 
-  static CloseReason ofClone(long priority) {
+  public static CloseReason ofClone(long priority) {
     return new CloseReason(
         Kind.CLONE,
         "another agent of this office is connected, with priority " + priority,
@@ -74,7 +90,7 @@ public record CloseReason(Kind kind, String text, @Nullable Office office, long 
     return kind == Kind.RETIRED && office != null && office.name().equals(officeName);
   }
 
-  CloseReason withText(String newText) {
-    return new CloseReason(kind, newText, office, priority);
+  public CloseReason withText(String newText) {
+    return new CloseReason(kind, newText, office, priority, key);
   }
 }

@@ -1,0 +1,105 @@
+package org.rowship.app.agent;
+
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.rowship.coordination.membership.MembershipFiles;
+import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.coordination.recovery.LocationGuard;
+import org.rowship.core.topology.MembershipState;
+import org.rowship.core.topology.OfficeKey;
+import org.rowship.core.topology.TreeConfirmation.State;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.pki.OfficeCredentials;
+import org.rowship.storage.log.AppliedVersionVector;
+import org.rowship.storage.log.Marks;
+
+/** Connects an office's {@link MembershipState} with its database, its files and the clock. */
+final class MembershipKeeper {
+  final MembershipState state;
+
+  private final OfficeDirectory directory;
+  private final MembershipFiles files;
+  private final Marks marks;
+  private final AppliedVersionVector applied;
+  private final Stopwatch uptime = Stopwatch.createUnstarted();
+  private final CompletableFuture<Void> confirmation = new CompletableFuture<>();
+  private OfficeKey ownKey;
+
+  MembershipKeeper(
+      OfficeDirectory directory, Marks marks, AppliedVersionVector applied, Connection connection)
+      throws SQLException {
+    this.directory = directory;
+    this.marks = marks;
+    this.applied = applied;
+    files = new MembershipFiles(directory.getPath());
+    state =
+        new MembershipState(
+            directory.getOfficeId(),
+            directory.getNetwork().topology(),
+            files.read().forDatabase(applied.hasRows()));
+    ownKey = readOwnKey();
+    readRows(connection);
+  }
+
+  /** Completes once this office admits its children. */
+  CompletableFuture<Void> getConfirmation() {
+    return confirmation;
+  }
+
+  /** An office without children only waits for its parent, which the status shows anyway. */
+  List<String> getWaitObstacles() {
+    int officeId = directory.getOfficeId();
+    boolean isLeaf =
+        state.get().getNeighborIds(officeId).equals(List.of(state.get().getParentId(officeId)));
+    return isLeaf ? List.of() : Stream.ofNullable(state.describeUnconfirmedTree()).toList();
+  }
+
+  /** One thread calls this, from the time when the office accepts connections. */
+  void refresh(Connection connection) throws SQLException {
+    if (!uptime.isRunning()) {
+      uptime.start();
+    }
+    readRows(connection);
+    state.setElapsedTime(uptime.elapsed());
+    if (!confirmation.isDone()) {
+      if (state.getSaved().confirmation() == State.MISSING
+          && files.readConfirmation() == State.CONFIRMED) {
+        state.confirmTree();
+      }
+      if (state.describeUnconfirmedTree() == null) {
+        confirmation.complete(null);
+      }
+    }
+  }
+
+  private void readRows(Connection connection) throws SQLException {
+    VersionVector changes = applied.get();
+    state.setStoredRows(
+        OfficeTable.readStampedRows(connection),
+        changes,
+        peerId -> marks.get(peerId).versionVector());
+    files.write(state.getSaved());
+    if (state.findNewerKey(ownKey) != null) {
+      // `rowship join --keep-database` replaces the key beside a running agent.
+      ownKey = readOwnKey();
+      if (state.findNewerKey(ownKey) != null) {
+        LocationGuard.haltReplacedServer(connection, directory);
+      }
+    }
+  }
+
+  private OfficeKey readOwnKey() {
+    try {
+      return OfficeCredentials.read(directory.getTlsDirectory()).getOfficeKey();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package org.rowship.core.topology;
+
+import java.util.List;
+
+/**
+ * Whom an office no longer admits. Neighbors tell each other before they exchange changes, so it
+ * also reaches an office whose disk has lost it.
+ *
+ * @param keys the newest known key of each office, which revokes the earlier ones
+ * @param retirements the rows of the retired offices
+ */
+public record Revocations(List<OfficeKey> keys, List<OfficeRow> retirements) {
+  public static final Revocations EMPTY = new Revocations(List.of(), List.of());
+
+  public Revocations {
+    keys = List.copyOf(keys);
+    retirements = List.copyOf(retirements);
+  }
+}
