@@ -53,7 +53,8 @@ BEGIN
   END LOOP;
   IF TG_EVENT = 'sql_drop' THEN
     -- One statement can drop a column, constraint or generation expression and add another with the same description.
-    SELECT format('%s would drop %s', TG_TAG, d.object_identity) INTO problem
+    SELECT format(CASE d.object_type WHEN 'default value' THEN '%s would replace the generation expression %s' ELSE '%s would drop %s' END,
+      TG_TAG, d.object_identity) INTO problem
     FROM pg_event_trigger_dropped_objects() d, rowship.replicated_table t
     WHERE t.relation = ANY (relations) AND CASE d.object_type WHEN 'table column' THEN d.objid = t.relation
       WHEN 'default value' THEN EXISTS (SELECT FROM rowship.get_table_tree(t.relation) member JOIN pg_attribute ON attrelid = member
