@@ -57,14 +57,14 @@ CREATE OR REPLACE FUNCTION rowship.skips_trigger(sees_inserts boolean) RETURNS b
 RETURN rowship.is_internal_write() AND (sees_inserts AND current_setting('rowship.internal_write', true) = 'removal') IS NOT TRUE;
 
 -- For the WHEN clause of a trigger that must not fire for a merge. Like next_key(), a schema can name it before "init".
--- Any role can set the setting, so it must name a conflict that this transaction has recorded as merged.
+-- Any role can set the setting, so it must name a row of rowship.running_merge. See 53_merge_update.sql.
 CREATE OR REPLACE FUNCTION rowship.is_merging() RETURNS boolean
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-  merged_id bigint := nullif(current_setting('rowship.merged_conflict', true), '');
+  merge_hash text := nullif(current_setting('rowship.running_merge', true), '');
 BEGIN
-  IF merged_id IS NULL THEN
+  IF merge_hash IS NULL THEN
     RETURN false;
   END IF;
-  RETURN EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = merged_id AND r.keep = 'merged' AND r.resolved_at = now());
+  RETURN EXISTS (SELECT FROM rowship.running_merge m WHERE m.secret_hash = merge_hash AND m.is_updating);
 END $$;

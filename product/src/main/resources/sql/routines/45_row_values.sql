@@ -39,9 +39,14 @@ CREATE OR REPLACE FUNCTION rowship.get_literal_sql(text_sql text, type_name text
 RETURN format(CASE WHEN rowship.has_text_cast(type_name::regtype)
   THEN 'rowship.parse_literal(%1$s, CASE WHEN false THEN NULL::%2$s END)::%2$s' ELSE '(%s)::%s' END, text_sql, type_name);
 
+-- Returns SQL for a column's value in the JSON expression values_sql. It means the same under any search path.
+CREATE OR REPLACE FUNCTION rowship.get_column_sql(values_sql text, column_name text, base_type text) RETURNS text LANGUAGE sql STABLE
+RETURN rowship.get_literal_sql(format('%s OPERATOR(pg_catalog.->>) %L', values_sql, column_name),
+  (SELECT format('%s.%I', typnamespace::regnamespace, typname) FROM pg_type WHERE oid = base_type::regtype));
+
 -- Returns the condition that the row t has the key in the JSON expression key_sql.
 CREATE OR REPLACE FUNCTION rowship.get_key_match(relation regclass, key_sql text) RETURNS text LANGUAGE sql STABLE
-RETURN (SELECT string_agg(format('t.%I = %s', name, rowship.get_literal_sql(format('%s ->> %L', key_sql, name), base_type)), ' AND ')
+RETURN (SELECT string_agg(format('t.%I OPERATOR(pg_catalog.=) %s', name, rowship.get_column_sql(key_sql, name, base_type)), ' AND ')
   FROM rowship.get_columns(relation) WHERE is_key);
 
 -- Returns SQL for the text form of a value, without a cast that a user has defined. Only xml's cast keeps its declaration.
@@ -57,7 +62,7 @@ CREATE OR REPLACE FUNCTION rowship.get_difference_sql(relation regclass, column_
 LANGUAGE sql STABLE
 RETURN (SELECT format('pg_catalog.array_remove(ARRAY[%s]::text[], NULL)', string_agg(
     format('CASE WHEN %s COLLATE "C" IS DISTINCT FROM %s THEN %L END', rowship.get_text_sql(format('t.%I', name), base_type),
-      rowship.get_text_sql(rowship.get_literal_sql(format('%s ->> %L', values_sql, name), base_type), base_type), name), ', '))
+      rowship.get_text_sql(rowship.get_column_sql(values_sql, name, base_type), base_type), name), ', '))
   FROM rowship.get_columns(relation) WHERE column_names IS NULL OR name = ANY (column_names));
 
 -- Returns null if either row is deleted, or if this office's types reject the values.

@@ -58,12 +58,6 @@ BEGIN
   END IF;
 END $$;
 
--- Makes the capture triggers log the rows that this transaction replaces for a conflict. A null conflict_id ends that.
-CREATE OR REPLACE FUNCTION rowship.set_resolving_conflict(conflict_id bigint) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  PERFORM pg_catalog.set_config('rowship.resolving_conflict', pg_catalog.concat(conflict_id), true);
-END $$;
-
 -- Returns the winner that this transaction has logged for that conflict, with the last row_index so far, or null.
 CREATE OR REPLACE FUNCTION rowship.get_running_resolution() RETURNS rowship.replaced_row_log LANGUAGE plpgsql AS $$
 DECLARE
@@ -116,6 +110,7 @@ DECLARE
   is_eviction boolean := conflict.colliders IS NOT NULL AND conflict.state = 'open' AND NOT row_exists;
   deleted_condition text := CASE WHEN conflict.losing_row IS NULL THEN key_condition END;
   earlier_force_edit text := coalesce(pg_catalog.current_setting('rowship.force_edit', true), '');
+  deleted_count bigint;
 BEGIN
   -- A migration converts only the entries that this office has derived itself.
   IF EXISTS (SELECT FROM pg_catalog.jsonb_object_keys(conflict.losing_row) k (name) WHERE k.name NOT LIKE '% (dropped by migration %)'
@@ -132,6 +127,11 @@ BEGIN
   END IF;
   IF deleted_condition IS NOT NULL THEN
     EXECUTE format('DELETE FROM %s t WHERE %s', conflict.relation, deleted_condition);
+    GET DIAGNOSTICS deleted_count = ROW_COUNT;
+    -- A key without a row could not be locked.
+    IF deleted_count > 0 AND NOT (row_exists OR is_eviction) THEN
+      RAISE serialization_failure USING MESSAGE = format('the winner of conflict %s has changed; read it again', conflict.conflict_id);
+    END IF;
   END IF;
   IF conflict.losing_row IS NOT NULL THEN
     PERFORM rowship.write_row(conflict.relation, conflict.row_key, conflict.losing_values, row_exists);

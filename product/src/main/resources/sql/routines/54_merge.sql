@@ -1,5 +1,15 @@
 -- Merging a loser into its winner, with the caller's privileges.
 
+-- Returns the application's update triggers on relation and its partitions that do not test rowship.is_merging().
+-- Bit 16 of tgtype is UPDATE.
+CREATE OR REPLACE FUNCTION rowship.list_merge_triggers(relation regclass) RETURNS SETOF name LANGUAGE sql STABLE
+SET search_path = pg_catalog, pg_temp AS $$
+  SELECT tgname FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid
+  WHERE tgrelid = ANY (relation::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(relation)))
+    AND NOT tgisinternal AND tgtype & 16 <> 0 AND tgenabled IN ('O', 'A') AND pronamespace::regnamespace::text NOT IN ('rowship', 'rowship_shadow')
+    AND strpos(pg_get_triggerdef(g.oid) || prosrc, 'is_merging()') = 0;
+$$;
+
 -- Merges conflicts of distinct rows of one table, and returns those that it refuses. Each row gets its exact
 -- merged_values in assigned_columns, and keeps the winner's values in kept_columns. No other column may differ.
 CREATE OR REPLACE FUNCTION rowship.merge_conflicts(relation regclass, assigned_columns text[], kept_columns text[],
@@ -9,7 +19,6 @@ LANGUAGE plpgsql SET DateStyle = 'ISO' SET IntervalStyle = postgres SET lc_monet
 SET jit = off AS $$
 DECLARE
   key_match text := rowship.get_key_match(relation, 'c.row_key');
-  outer_merged_id text := current_setting('rowship.merged_conflict', true);
   merge record;
   undecided_columns text;
   accepted_ids bigint[] := '{}';
@@ -17,9 +26,7 @@ DECLARE
   stamped_rows jsonb[] := '{}';
   are_changed boolean[] := '{}';
   changed_ids bigint[] := '{}';
-  changed_keys jsonb[] := '{}';
   changed_values jsonb[] := '{}';
-  row_count bigint;
   is_merged_singly boolean;
   step record;
 BEGIN
@@ -59,7 +66,6 @@ BEGIN
       are_changed := array_append(are_changed, merge.is_changed);
       IF merge.is_changed THEN
         changed_ids := array_append(changed_ids, merge.conflict_id);
-        changed_keys := array_append(changed_keys, merge.row_key);
         changed_values := array_append(changed_values, merge.row_values);
       END IF;
       CONTINUE;
@@ -76,27 +82,21 @@ BEGIN
   END IF;
   PERFORM rowship.log_replaced_rows(
     relation, 'merged', accepted_ids, array_fill(0, ARRAY[cardinality(accepted_ids)]), stamped_rows, are_changed);
-  -- The rows that a cascade changes are logged for one conflict, so each merge that can cascade has its own statement.
+  -- The rows that a cascade or a trigger changes are logged for one conflict, so each merge that can have one has its own statement.
   is_merged_singly := cardinality(accepted_ids) = 1 OR EXISTS (
     SELECT FROM pg_catalog.pg_constraint c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.confrelid AND a.attnum = ANY (c.confkey)
     WHERE relation IN (c.confrelid, pg_catalog.pg_partition_root(c.confrelid)) AND c.confupdtype IN ('c', 'n', 'd')
-      AND (a.attname = ANY (assigned_columns) OR a.attgenerated <> ''));
-  PERFORM set_config('rowship.merged_conflict', concat(accepted_ids[1]), true);
-  FOR step IN SELECT CASE WHEN is_merged_singly THEN u.id END AS conflict_id, array_agg(u.row_key) AS keys, array_agg(u.row_values) AS row_values
-    FROM unnest(changed_ids, changed_keys, changed_values) u (id, row_key, row_values) GROUP BY 1
+      AND (a.attname = ANY (assigned_columns) OR a.attgenerated <> ''))
+    OR EXISTS (SELECT FROM rowship.list_merge_triggers(relation));
+  FOR step IN SELECT CASE WHEN is_merged_singly THEN u.id END AS conflict_id, array_agg(u.id) AS ids, array_agg(u.row_values) AS row_values
+    FROM unnest(changed_ids, changed_values) u (id, row_values) GROUP BY 1
   LOOP
     PERFORM rowship.set_resolving_conflict(step.conflict_id);
-    EXECUTE format('UPDATE %s t SET %s FROM unnest($1, $2) c (row_key, row_values) WHERE %s', relation,
-      (SELECT string_agg(format('%I = %s', name, rowship.get_literal_sql(format('c.row_values ->> %L', name), base_type)), ', ')
-        FROM rowship.get_columns(relation) WHERE name = ANY (assigned_columns)), key_match)
-    USING step.keys, step.row_values;
-    GET DIAGNOSTICS row_count = ROW_COUNT;
-    IF row_count <> cardinality(step.keys) THEN
+    IF (SELECT rowship.update_merged_rows(relation, assigned_columns, step.ids, step.row_values)) <> cardinality(step.ids) THEN
       RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s skipped the update of a merge', relation);
     END IF;
   END LOOP;
   PERFORM rowship.set_resolving_conflict(NULL);
-  PERFORM set_config('rowship.merged_conflict', concat(outer_merged_id), true);
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.check_merge_columns(relation regclass, column_names text[]) RETURNS void

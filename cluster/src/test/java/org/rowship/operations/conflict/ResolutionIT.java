@@ -1,5 +1,6 @@
 package org.rowship.operations.conflict;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
@@ -25,7 +26,7 @@ class ResolutionIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "item: {}\naccount: {}\ninvoice: {}\ndrawing: {}\nlabel: {}\nparcel: {}",
+              "item: {}\naccount: {}\ninvoice: {}\ndrawing: {}\nlabel: {}\nparcel: {}\nbatch: {}\ntask: {}",
               """
       CREATE TABLE item (id int PRIMARY KEY, note text);
       CREATE TABLE parcel (id int PRIMARY KEY, stage int, layout jsonb);
@@ -40,6 +41,14 @@ class ResolutionIT {
       CREATE TABLE drawing (id int PRIMARY KEY, figure figure);
       CREATE TABLE label (id int PRIMARY KEY, phone text REFERENCES account (phone) ON UPDATE SET NULL ON DELETE CASCADE)
         PARTITION BY RANGE (id);
+      CREATE TABLE batch (id int PRIMARY KEY, note text);
+      CREATE TABLE task (id int PRIMARY KEY);
+      CREATE FUNCTION delete_task() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN DELETE FROM task WHERE id = OLD.id + TG_ARGV[0]::int; RETURN NULL; END';
+      CREATE CONSTRAINT TRIGGER delete_first_task AFTER UPDATE ON batch INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION delete_task(0);
+      CREATE CONSTRAINT TRIGGER delete_next_task AFTER DELETE ON task INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION delete_task(1);
+      CREATE FUNCTION rowship_merge(winner batch, loser batch) RETURNS TABLE (note text) STABLE LANGUAGE sql
+        AS $$SELECT loser.note WHERE loser.note = 'merged'$$;
       CREATE TABLE label_all PARTITION OF label DEFAULT
       """)
           .withSeed("INSERT INTO item SELECT generate_series(1, 20), 'seed'");
@@ -74,6 +83,51 @@ class ResolutionIT {
     cluster.execute("head", resolveConflict("parcel", 2, "loser"));
 
     assertThat(cluster.queryString("head", selectConflict("parcel", 2, "kept"))).isEqualTo("loser");
+  }
+
+  @Test
+  void logsTheRowsThatDeferredTriggersDeleteForTheirOwnConflicts() throws Exception {
+    cluster.execute("head", "INSERT INTO task SELECT n FROM generate_series(10, 79) n WHERE n % 10 < 3");
+    editConcurrently(
+        cluster,
+        "INSERT INTO batch SELECT n, CASE WHEN n < 60 THEN 'loser' ELSE 'merged' END FROM generate_series(10, 70, 10) n",
+        "INSERT INTO batch SELECT generate_series(10, 70, 10), 'winner'");
+
+    cluster.execute(
+        "head",
+        resolveConflict("batch", 10, "loser")
+            + "UPDATE batch SET note = 'no resolution' WHERE id = 50;"
+            + resolveConflict("batch", 20, "loser"));
+    cluster.execute("head", resolveConflict("batch", 30, "loser") + "SET CONSTRAINTS ALL IMMEDIATE;" + resolveConflict("batch", 40, "loser")
+        + "INSERT INTO task VALUES (90); DELETE FROM task WHERE id = 90");
+    cluster.waitUntilConverged();
+
+    assertEverywhere(
+        cluster,
+        """
+        SELECT string_agg(r #>> '{row,id}', ' ' ORDER BY r #> '{row,id}') FROM rowship.conflict, jsonb_array_elements(other_replaced_rows) r
+        WHERE table_name = 'batch' GROUP BY row_key ORDER BY row_key
+        """,
+        "10 11 12", "20 21 22", "30 31 32", "40 41 42", "60 61 62", "70 71 72");
+    assertEverywhere(cluster, "SELECT count(*) FROM task", "0");
+  }
+
+  @Test
+  void keepingALosingDeleteFailsForARowThatIsInsertedDuringTheCall() throws Exception {
+    editConcurrently(cluster, "DELETE FROM item WHERE id = 20", "UPDATE item SET note = 'winner' WHERE id = 20");
+    cluster.execute("head", "DELETE FROM item WHERE id = 20");
+    try (Connection inserter = cluster.connect("head")) {
+      // The table lock delays the resolution's DELETE until the insert has committed.
+      Sql.execute(inserter, "BEGIN; LOCK item IN SHARE MODE; INSERT INTO item VALUES (20, 'inserted')");
+      CompletableFuture<Void> resolution =
+          CompletableFuture.runAsync(
+              () -> assertRefused(cluster, "head", resolveConflict("item", 20, "loser"), "40001", "has changed"));
+      cluster.waitUntilValue(
+          "head", "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'item'::regclass AND NOT granted)", "t");
+      Sql.execute(inserter, "COMMIT");
+      resolution.get();
+    }
+    assertThat(cluster.queryString("head", "SELECT note FROM item WHERE id = 20")).isEqualTo("inserted");
   }
 
   @Test

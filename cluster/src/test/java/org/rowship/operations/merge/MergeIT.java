@@ -82,6 +82,31 @@ class MergeIT {
   }
 
   @Test
+  void mergingRoleSkipsGuardedTriggersOnlyForTheMergedRow() throws Exception {
+    deliverAndPay("id = 400", ", note = 'dock'");
+    String conflictId = cluster.queryString("head", selectConflicts("parcel", "= 400", "conflict_id"));
+    // The role takes each step of a merge that it can call, and overloads an operator that the merge uses.
+    cluster.execute(
+        "head",
+        """
+        CREATE FUNCTION pg_temp.edit_parcel(jsonb, jsonb) RETURNS text LANGUAGE sql
+          AS 'UPDATE public.parcel SET stage = ''loaded'' WHERE id = 402 RETURNING id::text';
+        CREATE OPERATOR public.->> (LEFTARG = jsonb, RIGHTARG = jsonb, FUNCTION = pg_temp.edit_parcel);
+        SELECT rowship.insert_resolutions('{%1$s}', 'merged');
+        SELECT rowship.update_merged_rows('parcel', '{note}', '{%1$s}', ARRAY['{"note": "gate"}'::jsonb]);
+        SELECT set_config('rowship.merged_conflict', '%1$s', true), set_config('rowship.running_merge', md5('x'), true),
+          rowship.set_merge_updating('x', true);
+        UPDATE parcel SET stage = 'loaded' WHERE id = 401;
+        DROP OPERATOR public.->> (jsonb, jsonb);
+        """
+            .formatted(conflictId));
+
+    assertThat(cluster.queryStrings("head", "SELECT concat_ws(' ', stage, note, edit_count) FROM parcel WHERE id BETWEEN 400 AND 402 ORDER BY id"))
+        .containsExactly("booked gate 1", "loaded 1", "booked 0");
+    assertRefused(cluster, "head", "SELECT rowship.prepare_merge_update(NULL, 'parcel', '{note}', '{}', '{}')", "42501", "permission denied");
+  }
+
+  @Test
   void leavesOpenWhatTheFunctionDoesNotDecide() throws Exception {
     deliverAndPay("id = 1", ", note = 'dock'");
     deliverAndPay("id = 2", ", paid_at = now()");

@@ -170,7 +170,7 @@ final class RoleIsolationIT {
   @Test
   void settingsAloneDoNotStartAMerge() throws SQLException {
     try (Connection writer = LoginRoles.connect(cluster, HEAD, "writer")) {
-      Sql.execute(writer, "SET rowship.is_merging = on; SET rowship.merged_conflict = 1");
+      Sql.execute(writer, "SET rowship.is_merging = on; SET rowship.running_merge = 1");
       assertThat(Sql.queryBoolean(writer, "SELECT rowship.is_merging()")).isFalse();
     }
   }

@@ -10,14 +10,8 @@ import org.rowship.platform.database.Sql;
 
 /** Checks the merge functions, and the triggers that a merge would fire. */
 final class MergeChecks {
-  /** Bit 16 of tgtype is UPDATE. */
   private static final String UNGUARDED_TRIGGERS =
-      """
-      SELECT DISTINCT quote_ident(g.tgname) FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
-      WHERE ?::regclass IN (g.tgrelid, pg_partition_root(g.tgrelid)) AND NOT g.tgisinternal AND g.tgtype & 16 <> 0
-        AND g.tgenabled IN ('O', 'A') AND p.pronamespace <> 'rowship'::regnamespace
-        AND strpos(pg_get_triggerdef(g.oid) || p.prosrc, 'is_merging()') = 0 ORDER BY 1
-      """;
+      "SELECT DISTINCT quote_ident(name) FROM rowship.list_merge_triggers(?::regclass) name ORDER BY 1";
 
   private MergeChecks() {}
 

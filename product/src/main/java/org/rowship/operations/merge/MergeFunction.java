@@ -48,7 +48,7 @@ public record MergeFunction(
   private static final String CALL_FRAGMENTS =
       """
       SELECT rowship.get_key_match(relation, 'c.row_key'),
-        (SELECT string_agg(format('%s AS %I', rowship.get_literal_sql(format('c.losing_values ->> %L', name), base_type), name), ', ') FROM rowship.get_columns(relation)),
+        (SELECT string_agg(format('%s AS %I', rowship.get_column_sql('c.losing_values', name, base_type), name), ', ') FROM rowship.get_columns(relation)),
         (SELECT string_agg(CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) WHEN name IS NOT NULL THEN quote_ident(name)
             WHEN attname IN ('_origin', '_edited_at') THEN 'c.losing' || attname ELSE '0' END, ', ' ORDER BY attnum)
           FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) LEFT JOIN rowship.get_columns(relation) ON name = attname
