@@ -16,6 +16,6 @@
 
 The case once passed before this fix. It did not wait for the revocation, so probably its call got an ordinary release. It now waits.
 
-**Open.** An edit still waits if its base is the release of an office that has retired too. So does a delete under a `token_condition`, where a revocation
+**Later replaced by [change kinds](change-kinds.md).** An edit still waited if its base is the release of an office that has retired too. So does a delete under a `token_condition`, where a revocation
 can follow any office's unprotected tombstone. Comparing with the stored epoch would misjudge a key that the office lacks, and a revocation that is taken
 for an edit shows a part of the retired office's transaction. An exact fix needs a flag in the segment encoding, which relays of earlier releases would drop.

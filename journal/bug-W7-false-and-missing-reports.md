@@ -15,7 +15,7 @@
 Putting the foreign key into the ID was rejected, because offices of 0.2.0 would disagree. Only the head office writes, so the offices make no
 conflicts in `rowship.resolution`; tokens cannot move without it anyway.
 
-`two_key_changes` stays. A key change ships as a delete and an insert, and neither a change nor a tombstone has a field that links them, so the
+`two_key_changes` stayed until [change kinds](change-kinds.md). A key change ships as a delete and an insert, and neither a change nor a tombstone has a field that links them, so the
 merger cannot tell it from two plain deletes, which it must resolve. Both rows are kept, and the deletes are logged. Two markers were designed
 and not built. A reserved microsecond of the delete's time would leave one in a thousand plain deletes of 0.2.0 open, and all equal key changes.
 A replicated marker row would add a change and a permanent tombstone to each key change and partition move, for a conflict whose two

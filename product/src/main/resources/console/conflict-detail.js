@@ -15,10 +15,16 @@ const EXPLANATIONS_BY_KIND = {
 function describeResolution({ conflict, winner_is_historical, columns }) {
   const action = conflict.kept === "merged" ? "merged both sides" : `kept the ${conflict.kept}`;
   const summary = `${conflict.resolved_by} ${action} on ${formatTime(conflict.resolved_at)}.`;
-  if (columns.length === 0) return createElement("p", {}, `Both offices deleted this row. ${summary}`);
+  if (columns.length === 0) return createElement("p", {}, `Both offices deleted this row or changed its key. ${summary}`);
   return winner_is_historical
     ? createElement("p", {}, `${summary} Both rows are shown as they were then.`)
     : createNotice(`${summary} The winner of that time was not recorded, so the table shows today's row instead.`);
+}
+
+function listKeyChanges(conflict) {
+  return ["winning", "losing"].filter((side) => conflict[`${side}_new_key`]).map((side) =>
+    createNotice(`${conflict[`${side}_office`]} changed this row's key to `, createValue(conflict[`${side}_new_key`]),
+      ". No resolution changes the row with that key, so delete it yourself if it must not stay."));
 }
 
 function listExplanations({ comparison, missing_parents }) {
@@ -29,6 +35,7 @@ function listExplanations({ comparison, missing_parents }) {
     conflict.state === "superseded" && createElement("p", {}, "A later change has replaced this loser, so it needs no resolution."),
     EXPLANATIONS_BY_KIND[conflict.kind] && createElement("p", {}, EXPLANATIONS_BY_KIND[conflict.kind]),
     ...missing_parents.map(({ constraint, table, row_key }) => createNotice(`Missing parent: ${table} `, createValue(row_key), ` (${constraint})`)),
+    ...listKeyChanges(conflict),
     conflict.merge_error && createNotice(`The merge function left it open: ${conflict.merge_error}`),
     !isOrphan(conflict) && createEditNotice(conflict),
   ].filter(Boolean);

@@ -20,8 +20,8 @@ BEGIN
         INSERT INTO rowship_shadow.saved_version SELECT t.table_id, t.key, ${tombstone_record}
         FROM ${new_tombstones} n JOIN ${tombstone_subquery} t ON t.compact_key = n.compact_key;
         INSERT INTO ${tombstones} AS t SELECT * FROM ${new_tombstones} n ON CONFLICT (compact_key) DO UPDATE
-        SET (origin, counter, version, edited_at, token_epoch, token_holder)
-          = (excluded.origin, excluded.counter, excluded.version, excluded.edited_at, excluded.token_epoch, excluded.token_holder)
+        SET (origin, counter, version, edited_at, token_epoch, token_holder, new_key)
+          = (excluded.origin, excluded.counter, excluded.version, excluded.edited_at, excluded.token_epoch, excluded.token_holder, excluded.new_key)
         WHERE ${tombstone_rank} < (excluded.token_epoch, excluded.version, excluded.edited_at, excluded.origin, excluded.counter);
       ELSE
         IF TG_OP = 'DELETE' THEN

@@ -10,6 +10,7 @@ DECLARE
   holder int;
   deleted_key bytea;
   old_key record;
+  changed_key text;
   saved_lastval bigint;
 BEGIN
   SELECT n.origin, n.counter, n.version + 1, clock_timestamp(), n.token_epoch, n.token_holder, n.compact_key, ${is_bulk}
@@ -18,6 +19,7 @@ BEGIN
   ${token_guard}
   IF NOT is_bulk THEN
     ${claim_single}
+    ${read_new_key}
     ${draw_counter}
     ${append_single}
     IF NOT may_have_written THEN

@@ -45,6 +45,13 @@ BEGIN
   END IF;
 END $rowship$;
 
+-- Records the new key of a row of a partitioned table. See routines/31_row_capture.sql.
+CREATE OR REPLACE FUNCTION rowship.record_new_key_${table_id}(OLD record, NEW record) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp ${key_settings} AS $rowship$
+BEGIN
+  PERFORM rowship.exchange_new_key(${table_id}, OLD._origin, OLD._origin_counter, ${old_compact_key}, ${new_key});
+END $rowship$;
+
 -- Stamps the row. It runs last among the BEFORE triggers, so it sees the final values.
 -- A SET clause would cost a third of its time, so it qualifies every function and operator instead.
 -- A _counter that differs from _origin_counter marks a changed key, or a row that a row trigger captures.
@@ -86,6 +93,7 @@ BEGIN
     END IF;
     IF ${is_partitioned} AND OLD._version IS NOT NULL THEN
       unused_result := pg_catalog.setval('rowship.row_capture_owner', pg_catalog.txid_current());
+      PERFORM rowship.record_new_key_${table_id}(OLD, NEW);
     END IF;
     NEW._version := 1;
     NEW._token_holder := ${first_token_holder};
@@ -116,7 +124,8 @@ BEGIN
   RETURN NEW;
 END $rowship$;
 
-REVOKE ALL ON FUNCTION rowship.look_up_base_${table_id}, rowship.look_up_freed_key_${table_id}, rowship.stamp_${table_id} FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.look_up_base_${table_id}, rowship.look_up_freed_key_${table_id}, rowship.record_new_key_${table_id},
+  rowship.stamp_${table_id} FROM PUBLIC;
 
 -- Its condition is never true. See routines/32_delete_order.sql.
 CREATE OR REPLACE TRIGGER "!rowship_mark_delete" AFTER DELETE ON ${table} FOR EACH ROW

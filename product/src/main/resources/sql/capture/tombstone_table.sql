@@ -8,5 +8,7 @@ CREATE TABLE ${tombstones} (
   edited_at timestamptz NOT NULL DEFAULT 'epoch',
   token_epoch int NOT NULL DEFAULT 0,
   token_holder int NOT NULL DEFAULT 0,
-  compact_key bytea PRIMARY KEY
+  compact_key bytea PRIMARY KEY,
+  -- If an update has changed the key: the new one. See ChangeKind.
+  new_key text
 ) WITH (autovacuum_vacuum_scale_factor = 0.02);

@@ -51,6 +51,12 @@ BEGIN
   RETURN image;
 END $$;
 
+-- See ChangeKind.
+CREATE OR REPLACE FUNCTION rowship.limit_new_key(new_key text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN CASE WHEN length(convert_to(new_key, 'UTF8')) <= ${max_new_key_bytes} THEN new_key ELSE '[]' END;
+END $$;
+
 -- Appends the changes of a cursor to the outbox in chunks that fit a page, closes it, and returns their count.
 CREATE OR REPLACE FUNCTION rowship.append_chunks(changes refcursor, relation regclass) RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
@@ -161,5 +167,5 @@ CREATE OR REPLACE FUNCTION rowship.get_next_epoch(base_epoch int, base_holder in
 RETURN base_epoch + (base_holder = 0 AND holder <> 0)::int;
 
 REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, rowship.capture_evicted_delete,
-  rowship.check_image, rowship.append_chunks, rowship.is_marker_due, rowship.replace_tombstone, rowship.query_stamp_final, rowship.is_stamp_final,
+  rowship.check_image, rowship.limit_new_key, rowship.append_chunks, rowship.is_marker_due, rowship.replace_tombstone, rowship.query_stamp_final, rowship.is_stamp_final,
   rowship.may_return_stamp, rowship.is_lookup_useful, rowship.extend_lookup_limit, rowship.may_have_written, rowship.get_next_epoch FROM PUBLIC;

@@ -29,5 +29,14 @@ BEGIN
   RETURN FOUND;
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.owns_row_capture, rowship.captures_rows, rowship.claim_delete FROM PUBLIC;
+-- A move between partitions is captured as a plain delete, so the stamp trigger records the new key of the row version.
+-- With a null new_key, it returns the recorded one, or null.
+CREATE OR REPLACE FUNCTION rowship.exchange_new_key(table_id int, origin bigint, counter bigint, compact_key bytea, INOUT new_key text)
+LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO rowship.changed_row_key AS k VALUES (txid_current(), $2, $3, $1, $4, $5)
+  ON CONFLICT ON CONSTRAINT changed_row_key_pkey DO UPDATE SET new_key = coalesce(excluded.new_key, k.new_key) RETURNING k.new_key INTO new_key;
+END $$;
+
+REVOKE ALL ON FUNCTION rowship.exchange_new_key, rowship.owns_row_capture, rowship.captures_rows, rowship.claim_delete FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION rowship.is_row_trigger_due TO PUBLIC;

@@ -23,6 +23,11 @@ BEGIN
     FROM rowship.conflict_log e, rowship.find_tombstone(e.table_id, e.key) d WHERE e.conflict_id = $1 AND e.colliders IS NULL LIMIT 1);
 END $$;
 
+-- Converts the new key of a key change to the form of row_key. See ChangeKind.
+CREATE OR REPLACE FUNCTION rowship.format_new_key(relation regclass, new_key text) RETURNS jsonb LANGUAGE sql STABLE STRICT
+RETURN coalesce((SELECT jsonb_object_agg(k.name, v.value) FROM unnest(rowship.get_key_columns(relation)) WITH ORDINALITY k (name, position)
+  JOIN jsonb_array_elements(new_key::jsonb) WITH ORDINALITY v (value, position) USING (position)), '{}');
+
 -- Returns whether the winner, of which winner_stamp has the stamp columns, was edited again after the conflict. Null if unknown.
 -- An office can get a later edit before the loser, so an unchanged winner proves nothing unless this office saved it.
 -- No ancestor of a winner with the loser's version outranks the loser, so its author has not seen the conflict.
@@ -107,7 +112,10 @@ SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
       AND (p.row_index > 0 OR p.resolver_origin <> c.resolver_origin OR p.row_index = 0 AND p.result_epoch < 0)) AS other_replaced_rows,
   (SELECT e.merge_error FROM rowship.conflict_entry e WHERE c.state = 'open' AND e.conflict_id = c.conflict_id LIMIT 1) AS merge_error,
   (SELECT v.return_error FROM rowship.violation v WHERE c.state = 'open' AND v.conflict_id = c.conflict_id LIMIT 1) AS return_error,
-  CASE WHEN state <> 'resolved' THEN rowship.is_edited_again(conflict_id, w.stamp) END AS edited_again
+  CASE WHEN state <> 'resolved' THEN rowship.is_edited_again(conflict_id, w.stamp) END AS edited_again,
+  (SELECT rowship.format_new_key(c.relation, e.new_key) FROM rowship.conflict_entry e WHERE e.conflict_id = c.conflict_id LIMIT 1) AS losing_new_key,
+  (SELECT rowship.format_new_key(c.relation, e.first_winner_new_key) FROM rowship.conflict_entry e WHERE e.conflict_id = c.conflict_id
+    AND concat(e.first_winner_origin, ':', e.first_winner_counter) = rowship.get_change_id(w.stamp) LIMIT 1) AS winning_new_key
 FROM rowship.conflict_detail c, LATERAL (SELECT coalesce(rowship.get_stamped_row(relation, winning_key), tombstone_stamp) AS stamp) w
 WHERE rowship.check_conflict_snapshot();
 GRANT SELECT ON rowship.readable_conflict, rowship.conflict_detail, rowship.conflict TO PUBLIC;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.ChangeKind;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.segment.ChannelPosition;
@@ -80,9 +81,18 @@ public final class Samples {
                   random.nextInt(9)),
               random.nextBoolean()
                   ? ChangeId.NONE
-                  : new ChangeId(random.nextLong(1L << 60), random.nextLong(1L << 62))));
+                  : new ChangeId(random.nextLong(1L << 60), random.nextLong(1L << 62)),
+              createKind(random)));
     }
     return changes;
+  }
+
+  private static ChangeKind createKind(Random random) {
+    return switch (random.nextInt(16)) {
+      case 0 -> ChangeKind.EDIT;
+      case 1 -> ChangeKind.ofKeyChange("[%s, \"é\"]".formatted(random.nextLong()));
+      default -> ChangeKind.UNSPECIFIED;
+    };
   }
 
   public static Segment createSegment(Random random) {

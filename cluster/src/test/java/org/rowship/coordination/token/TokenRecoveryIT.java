@@ -1,6 +1,7 @@
 package org.rowship.coordination.token;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.coordination.token.TokenClient.formatKeys;
 
 import java.util.List;
@@ -72,14 +73,21 @@ class TokenRecoveryIT {
   @Test
   @Order(3)
   void retirementReturnsRowsTombstonesAndHomeKeys() throws Exception {
-    depot.acquire("rate", formatKeys(4, 1004));
+    depot.acquire("rate", formatKeys(4, 6, 1004));
     long homeKey = cluster.queryLong("depot-1", "SELECT rowship.next_key()");
+    cluster.waitUntilConverged();
+    cluster.runCommand("cluster", "link", "cut", "depot-1", "--direction", "up").assertSuccess();
+    assertThatThrownBy(
+            () -> head.execute("CALL rowship.acquire_token('rate', '{\"id\": 6}', '3s')"))
+        .hasFieldOrPropertyWithValue("SQLState", "RS002");
+    cluster.waitUntilValue("depot-1", "SELECT _token_holder FROM rate WHERE id = 6", 1);
     cluster.cutLink("depot-1");
     depot.execute("UPDATE rate SET value = 5 WHERE id = 4");
     cluster.runCommand("office", "retire", "depot-1").assertSuccess();
     Waits.waitUntilAsserted(
         () ->
-            head.execute("UPDATE rate SET value = 1 WHERE id = 4; INSERT INTO rate VALUES (1004)"));
+            head.execute(
+                "UPDATE rate SET value = 1 WHERE id IN (4, 6); INSERT INTO rate VALUES (1004)"));
     hub.acquire("rate", "{\"id\": " + homeKey + "}");
     hub.execute("INSERT INTO rate VALUES (" + homeKey + ")");
     cluster.healLink("depot-1");
@@ -88,6 +96,11 @@ class TokenRecoveryIT {
         "SELECT losing_row ->> 'value' FROM rowship.conflict WHERE row_key = '{\"id\": 4}'",
         5);
     assertThat(cluster.queryLong("head", "SELECT value FROM rate WHERE id = 4")).isOne();
+    assertThat(
+            cluster.queryStrings(
+                "head", "SELECT state FROM rowship.conflict WHERE row_key = '{\"id\": 6}'"))
+        .as("conflicts of the unsent release")
+        .isEmpty();
     Waits.waitUntilAsserted(
         () -> cluster.assertCopiesEqual(List.of("head", "hub-1"), List.of("rate")));
 

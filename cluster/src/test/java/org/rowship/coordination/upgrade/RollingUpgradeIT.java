@@ -45,11 +45,14 @@ class RollingUpgradeIT {
     cluster.cutLink("depot-1");
     UpgradeSteps.upgradeOfflineDepot(cluster);
     cluster.execute("depot-1", "UPDATE rate SET price = 1; INSERT INTO rate VALUES ('deleted', 1)");
+    // Its block has a frame of change kinds, which format 3 must skip.
+    cluster.execute("depot-1", "UPDATE event SET day = 20 WHERE day = 2");
     cluster.healLink("depot-1");
     cluster.waitUntilValue(
         "head",
         "SELECT string_agg(name, ' ' ORDER BY id) FROM item WHERE id IN (101, 102)",
         "unshipped outbox");
+    cluster.waitUntilValue("head", "SELECT sum(day) FROM event", 32);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.rowship.operations.conflict;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
@@ -9,6 +8,7 @@ import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
 
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -87,7 +87,8 @@ class ResolutionIT {
 
   @Test
   void logsTheRowsThatDeferredTriggersDeleteForTheirOwnConflicts() throws Exception {
-    cluster.execute("head", "INSERT INTO task SELECT n FROM generate_series(10, 79) n WHERE n % 10 < 3");
+    cluster.execute(
+        "head", "INSERT INTO task SELECT n FROM generate_series(10, 79) n WHERE n % 10 < 3");
     editConcurrently(
         cluster,
         "INSERT INTO batch SELECT n, CASE WHEN n < 60 THEN 'loser' ELSE 'merged' END FROM generate_series(10, 70, 10) n",
@@ -98,8 +99,12 @@ class ResolutionIT {
         resolveConflict("batch", 10, "loser")
             + "UPDATE batch SET note = 'no resolution' WHERE id = 50;"
             + resolveConflict("batch", 20, "loser"));
-    cluster.execute("head", resolveConflict("batch", 30, "loser") + "SET CONSTRAINTS ALL IMMEDIATE;" + resolveConflict("batch", 40, "loser")
-        + "INSERT INTO task VALUES (90); DELETE FROM task WHERE id = 90");
+    cluster.execute(
+        "head",
+        resolveConflict("batch", 30, "loser")
+            + "SET CONSTRAINTS ALL IMMEDIATE;"
+            + resolveConflict("batch", 40, "loser")
+            + "INSERT INTO task VALUES (90); DELETE FROM task WHERE id = 90");
     cluster.waitUntilConverged();
 
     assertEverywhere(
@@ -108,26 +113,42 @@ class ResolutionIT {
         SELECT string_agg(r #>> '{row,id}', ' ' ORDER BY r #> '{row,id}') FROM rowship.conflict, jsonb_array_elements(other_replaced_rows) r
         WHERE table_name = 'batch' GROUP BY row_key ORDER BY row_key
         """,
-        "10 11 12", "20 21 22", "30 31 32", "40 41 42", "60 61 62", "70 71 72");
+        "10 11 12",
+        "20 21 22",
+        "30 31 32",
+        "40 41 42",
+        "60 61 62",
+        "70 71 72");
     assertEverywhere(cluster, "SELECT count(*) FROM task", "0");
   }
 
   @Test
   void keepingALosingDeleteFailsForARowThatIsInsertedDuringTheCall() throws Exception {
-    editConcurrently(cluster, "DELETE FROM item WHERE id = 20", "UPDATE item SET note = 'winner' WHERE id = 20");
+    editConcurrently(
+        cluster, "DELETE FROM item WHERE id = 20", "UPDATE item SET note = 'winner' WHERE id = 20");
     cluster.execute("head", "DELETE FROM item WHERE id = 20");
     try (Connection inserter = cluster.connect("head")) {
       // The table lock delays the resolution's DELETE until the insert has committed.
-      Sql.execute(inserter, "BEGIN; LOCK item IN SHARE MODE; INSERT INTO item VALUES (20, 'inserted')");
+      Sql.execute(
+          inserter, "BEGIN; LOCK item IN SHARE MODE; INSERT INTO item VALUES (20, 'inserted')");
       CompletableFuture<Void> resolution =
           CompletableFuture.runAsync(
-              () -> assertRefused(cluster, "head", resolveConflict("item", 20, "loser"), "40001", "has changed"));
+              () ->
+                  assertRefused(
+                      cluster,
+                      "head",
+                      resolveConflict("item", 20, "loser"),
+                      "40001",
+                      "has changed"));
       cluster.waitUntilValue(
-          "head", "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'item'::regclass AND NOT granted)", "t");
+          "head",
+          "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'item'::regclass AND NOT granted)",
+          "t");
       Sql.execute(inserter, "COMMIT");
       resolution.get();
     }
-    assertThat(cluster.queryString("head", "SELECT note FROM item WHERE id = 20")).isEqualTo("inserted");
+    assertThat(cluster.queryString("head", "SELECT note FROM item WHERE id = 20"))
+        .isEqualTo("inserted");
   }
 
   @Test

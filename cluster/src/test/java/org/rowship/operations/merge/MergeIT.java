@@ -84,8 +84,10 @@ class MergeIT {
   @Test
   void mergingRoleSkipsGuardedTriggersOnlyForTheMergedRow() throws Exception {
     deliverAndPay("id = 400", ", note = 'dock'");
-    String conflictId = cluster.queryString("head", selectConflicts("parcel", "= 400", "conflict_id"));
-    // The role takes each step of a merge that it can call, and overloads an operator that the merge uses.
+    String conflictId =
+        cluster.queryString("head", selectConflicts("parcel", "= 400", "conflict_id"));
+    // The role takes each step of a merge that it can call, and overloads an operator that the
+    // merge uses.
     cluster.execute(
         "head",
         """
@@ -101,9 +103,17 @@ class MergeIT {
         """
             .formatted(conflictId));
 
-    assertThat(cluster.queryStrings("head", "SELECT concat_ws(' ', stage, note, edit_count) FROM parcel WHERE id BETWEEN 400 AND 402 ORDER BY id"))
+    assertThat(
+            cluster.queryStrings(
+                "head",
+                "SELECT concat_ws(' ', stage, note, edit_count) FROM parcel WHERE id BETWEEN 400 AND 402 ORDER BY id"))
         .containsExactly("booked gate 1", "loaded 1", "booked 0");
-    assertRefused(cluster, "head", "SELECT rowship.prepare_merge_update(NULL, 'parcel', '{note}', '{}', '{}')", "42501", "permission denied");
+    assertRefused(
+        cluster,
+        "head",
+        "SELECT rowship.prepare_merge_update(NULL, 'parcel', '{note}', '{}', '{}')",
+        "42501",
+        "permission denied");
   }
 
   @Test

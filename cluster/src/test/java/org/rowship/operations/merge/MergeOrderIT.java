@@ -19,11 +19,12 @@ class MergeOrderIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\nhub: {id: 2, parent: head}\ndepot: {id: 3, parent: hub}\nport: {id: 4, parent: head}",
-              "account: {}\nmovement: {}\nitem: {}",
+              "account: {}\nmovement: {}\nitem: {}\ntag: {}",
               """
       CREATE TABLE account (id int PRIMARY KEY, balance int);
       CREATE TABLE movement (id bigint PRIMARY KEY DEFAULT rowship.next_key(), account_id int, amount int);
       CREATE TABLE item (id int PRIMARY KEY, note text);
+      CREATE TABLE tag (id int PRIMARY KEY);
       CREATE FUNCTION rowship_merge(winner account, loser account) RETURNS TABLE (balance bigint) STABLE LANGUAGE sql
         AS 'SELECT sum(amount) FROM movement WHERE account_id = winner.id'
       """)
@@ -36,18 +37,18 @@ class MergeOrderIT {
   }
 
   /**
-   * A pair of equal inserts is resolved by a pass that has also seen the conflict of the account.
+   * Two inserts of one tag are resolved by a pass that has also seen the conflict of the account.
    */
   private static void assertNotMerged(int accountId, String peer) throws Exception {
     String selectState =
         "SELECT state FROM rowship.conflict WHERE table_name = '%s' AND row_key -> 'id' = '%s'";
     cluster.waitUntilValue("head", selectState.formatted("account", accountId), "open");
-    for (int itemId = accountId * 10; itemId < accountId * 10 + 2; itemId++) {
+    for (int tagId = accountId * 10; tagId < accountId * 10 + 2; tagId++) {
       cluster.cutLink(peer);
-      cluster.execute(peer, "INSERT INTO item VALUES (" + itemId + ")");
-      cluster.execute("head", "INSERT INTO item VALUES (" + itemId + ")");
+      cluster.execute(peer, "INSERT INTO tag VALUES (" + tagId + ")");
+      cluster.execute("head", "INSERT INTO tag VALUES (" + tagId + ")");
       cluster.healLink(peer);
-      cluster.waitUntilValue("head", selectState.formatted("item", itemId), "resolved");
+      cluster.waitUntilValue("head", selectState.formatted("tag", tagId), "resolved");
     }
     assertThat(cluster.queryString("head", selectState.formatted("account", accountId)))
         .isEqualTo("open");

@@ -1,6 +1,5 @@
 package org.rowship.app.agent;
 
-import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.coordination.membership.ParentFinder;
 import org.rowship.coordination.token.StalledWaits;
 import org.rowship.coordination.token.TokenContext;
@@ -28,8 +27,7 @@ final class TokenWiring {
             tableId ->
                 office.catalogs.get().getTables().stream()
                     .noneMatch(table -> table.id() == tableId && table.tokenCondition() == null),
-            office.topology,
-            () -> office.pool.call(OfficeTable::readOffices));
+            office.topology);
     apply.constraints.setBlockingChannels(
         channel -> gate.getBlockingChannel(channel, office.applied.get()));
     applier.addGate(gate);

@@ -51,6 +51,13 @@ final class ConflictShowCommand extends ReportCommand {
         "(edited at)",
         Objects.toString(conflict.winningEditedAt(), "-"),
         Objects.toString(conflict.losingEditedAt(), "-"));
+    if (conflict.winningNewKey() != null || conflict.losingNewKey() != null) {
+      table.addRow(
+          "",
+          "(new key)",
+          Objects.toString(conflict.winningNewKey(), "-"),
+          Objects.toString(conflict.losingNewKey(), "-"));
+    }
     for (Conflict.Column column : comparison.columns()) {
       table.addRow(
           column.different() ? "*" : "",

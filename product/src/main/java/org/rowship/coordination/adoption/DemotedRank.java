@@ -71,7 +71,6 @@ public final class DemotedRank {
             stored.editedAtMicros() - 1,
             stamp.tokenHolder(),
             stamp.tokenEpoch());
-    return new Change(
-        change.key(), change.schemaVersionId(), change.values(), earlier, change.base());
+    return change.withStamp(earlier);
   }
 }

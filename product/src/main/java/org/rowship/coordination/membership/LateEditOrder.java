@@ -37,12 +37,8 @@ final class LateEditOrder {
       editTime = Math.max(editTime, change.id().compareTo(base) > 0 ? baseTime : baseTime + 1);
     }
     recordEditTime(change.id(), editTime);
-    return new Change(
-        change.key(),
-        change.schemaVersionId(),
-        change.values(),
-        new Stamp(stamp.id(), stamp.version(), editTime, stamp.tokenHolder(), stamp.tokenEpoch()),
-        base);
+    return change.withStamp(
+        new Stamp(stamp.id(), stamp.version(), editTime, stamp.tokenHolder(), stamp.tokenEpoch()));
   }
 
   private void recordEditTime(ChangeId id, long editTime) {

@@ -258,12 +258,24 @@ public final class LateEditSession implements LinkListener {
     void addBlock(List<Change> block) throws SQLException, InterruptedException {
       for (List<Change> changes :
           block.stream()
-              .filter(change -> accepted.contains(change.id()))
+              .filter(change -> accepted.contains(change.id()) && !isRedundantRelease(change))
               .collect(Collectors.groupingBy(change -> change.id().origin()))
               .values()) {
         long origin = changes.get(0).id().origin();
         getBuilder(origin).addBlock(demoteChanges(DerivedIds.deriveOrigin(origin), changes));
       }
+    }
+
+    /**
+     * A release repeats the row of its base, which this office has or takes over as well. In a
+     * snapshot it names no base, and may be the only copy of a late edit.
+     */
+    private boolean isRedundantRelease(Change change) {
+      ChangeId base = change.base();
+      return change.isReleaseOrGrant()
+          && (change.isNeverEdited()
+              || accepted.contains(base)
+              || (base.counter() > 0 && subtractLogged(VersionVector.of(base)).isEmpty()));
     }
 
     void appendToLog() throws InterruptedException, ExecutionException {

@@ -16,22 +16,17 @@ import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.codec.ParsedBlock;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.token.TransferGate;
-import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.apply.ChangeDeferrer;
 import org.rowship.replication.apply.SegmentGate;
-import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.SegmentStore;
 
 /** Finds the token transfers in received segments for a {@link TransferGate}. Thread-safe. */
 public final class TokenGate implements SegmentGate, ChangeDeferrer {
-  private static final int OFFICE_TABLE_ID = SchemaVersion.computeId("rowship.office 0");
-
   private final SegmentStore store;
-  private final OfficeReader officeReader;
   private final BooleanSupplier hasProtectedTables;
   private final Supplier<Topology> topology;
   private final TransferGate gate;
@@ -39,34 +34,13 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
   /** The last segment of each channel, so that one that waits is decoded once. */
   private final Map<Integer, Inspection> inspections = new HashMap<>();
 
-  private static final class Inspection {
-    final VersionVector changes;
-    VersionVector bases = VersionVector.EMPTY;
-
-    /** Whether a change has the stamp of a revocation, as later edits of that row do too. */
-    boolean hasRevocationStamp;
-
-    /** A relay of format version 1 can join a retirement with its revocations. */
-    boolean changesOffices;
-
-    Inspection(VersionVector changes) {
-      this.changes = changes;
-    }
-  }
-
-  /** Reads the committed offices. The cached topology can lag behind them. */
-  @FunctionalInterface
-  public interface OfficeReader {
-    List<Office> readOffices() throws SQLException;
-  }
+  private record Inspection(VersionVector changes, VersionVector bases) {}
 
   public TokenGate(
       SegmentStore store,
       BooleanSupplier hasProtectedTables,
       IntPredicate hasTokenCondition,
-      Supplier<Topology> topology,
-      OfficeReader officeReader) {
-    this.officeReader = officeReader;
+      Supplier<Topology> topology) {
     this.store = store;
     this.hasProtectedTables = hasProtectedTables;
     this.topology = topology;
@@ -79,7 +53,7 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
     if (next.rowCount() == 0 || !hasProtectedTables.getAsBoolean()) {
       return null;
     }
-    Inspection inspection = inspectSegment(next, applied);
+    Inspection inspection = inspectSegment(next);
     VersionVector missing =
         gate.findMissingBases(next.getChannel(), inspection.changes, inspection.bases, applied);
     return missing.isEmpty()
@@ -95,7 +69,7 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
       throws SQLException {
     if (!(isOverdue || gate.hasDeferredTransfers())
         || next.block().length == 0
-        || applied.containsAll(inspectSegment(next, applied).bases)) {
+        || applied.containsAll(inspectSegment(next).bases)) {
       return next;
     }
     List<Change> changes = next.decodeBlock();
@@ -130,21 +104,13 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
     gate.recordProbe(logged, surviving);
   }
 
-  private Inspection inspectSegment(Segment segment, VersionVector applied) throws SQLException {
+  private Inspection inspectSegment(Segment segment) throws SQLException {
     VersionVector changes = segment.getVersionVector();
     Inspection inspection = inspections.get(segment.getChannel());
     if (inspection == null || !inspection.changes.equals(changes)) {
-      inspection = readTransfers(segment);
+      inspection = new Inspection(changes, readTransferBases(segment));
+      inspections.put(segment.getChannel(), inspection);
     }
-    if (inspection.hasRevocationStamp
-        && !inspection.changesOffices
-        && !applied.containsAll(inspection.bases)
-        && gate.needsRetiredOffices(changes, applied)) {
-      gate.recordRetiredOffices(
-          changes, RetiredHolders.getRetiredIds(officeReader.readOffices()), applied);
-      inspection = readTransfers(segment);
-    }
-    inspections.put(segment.getChannel(), inspection);
     return inspection;
   }
 
@@ -152,46 +118,37 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
    * A segment of several blocks is one transaction, and transfers share theirs with no edit. So a
    * block without a transfer ends the search.
    */
-  private Inspection readTransfers(Segment segment) throws SQLException {
-    Inspection inspection = new Inspection(segment.getVersionVector());
+  private VersionVector readTransferBases(Segment segment) throws SQLException {
     VersionVector.Builder bases = new VersionVector.Builder();
     try {
       if (segment.chunkedPayload() == null) {
-        addTransferBases(segment.block(), bases, inspection);
+        addTransferBases(segment.block(), bases);
       } else {
         ChunkReader reader = new ChunkReader(store, segment.chunkedPayload());
         boolean hasTransfers = true;
         while (hasTransfers && reader.hasNextBlock()) {
-          hasTransfers = addTransferBases(reader.readRawBlock(), bases, inspection);
+          hasTransfers = addTransferBases(reader.readRawBlock(), bases);
         }
       }
     } catch (MalformedDataException e) {
       // Applying the segment fails in the same way, and reports it for this channel alone.
-      return inspection;
+      return VersionVector.EMPTY;
     }
-    inspection.bases = bases.build();
-    return inspection;
+    return bases.build();
   }
 
   /** Returns whether {@code block} has a transfer. */
-  private boolean addTransferBases(
-      byte[] block, VersionVector.Builder bases, Inspection inspection) {
+  private boolean addTransferBases(byte[] block, VersionVector.Builder bases) {
     ParsedBlock parsed = BlockCodec.parse(block, BlockCodec.MAX_BLOCK_BYTES);
     if (IntStream.range(0, parsed.getChangeCount())
         .noneMatch(index -> parsed.getStamp(index).mayBeTransfer())) {
       return false;
     }
     List<Change> changes = parsed.createChanges();
-    for (Change change : changes) {
-      inspection.hasRevocationStamp |=
-          change.stamp().mayBeTransfer()
-              && change.stamp().tokenHolder() == change.id().getOfficeId();
-      inspection.changesOffices |= change.key().tableId() == OFFICE_TABLE_ID;
-    }
     // A relay of format version 1 can join a migration with a grant whose base needs the migration.
     if (!Change.containsMigration(changes)) {
       bases.add(gate.findPredecessors(changes));
     }
-    return true;
+    return changes.stream().anyMatch(Change::mayBeTransfer);
   }
 }

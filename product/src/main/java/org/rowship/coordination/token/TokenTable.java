@@ -181,7 +181,7 @@ final class TokenTable {
             schemaVersion.id(),
             tombstones.getName(),
             tombstones.compactImage("u.key"),
-            tombstones.getUpsert("written u"),
+            tombstones.getUpsert("written u", "NULL"),
             TokenSql.getMinFirstEpoch(schemaVersion, "k"),
             Stamp.REVOCATION_EPOCH_STEP,
             schemaVersion.tableId() == TokenSql.TABLE_TOKEN_ID

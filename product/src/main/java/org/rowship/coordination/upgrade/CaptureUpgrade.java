@@ -36,7 +36,7 @@ final class CaptureUpgrade {
       tombstones.create(connection);
       Sql.update(
           connection,
-          tombstones.getInsert("rowship.tombstone u") + IS_TOMBSTONE + " ORDER BY key",
+          tombstones.getInsert("rowship.tombstone u", "NULL") + IS_TOMBSTONE + " ORDER BY key",
           table.id());
     }
   }
@@ -51,7 +51,7 @@ final class CaptureUpgrade {
         table.id());
     Sql.update(
         connection,
-        tombstones.getInsert("rowship.tombstone u")
+        tombstones.getInsert("rowship.tombstone u", "NULL")
             + IS_TOMBSTONE
             + " AND key IN (SELECT c.key "
             + CHANGED_KEYS

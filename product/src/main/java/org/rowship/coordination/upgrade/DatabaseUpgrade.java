@@ -27,6 +27,7 @@ import org.rowship.storage.catalog.SchemaScripts;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.MissingChecksums;
 import org.rowship.storage.store.SurplusTombstones;
 
@@ -200,6 +201,7 @@ public final class DatabaseUpgrade {
     if (hasFormat1Triggers) {
       CaptureUpgrade.upgradeTable(connection, table);
     }
+    new TombstoneTable(table.schemaVersion()).addNewKeyColumn(connection);
     CaptureTriggers.install(connection, table, officeId);
     AgentRole.grantAccess(connection, table.name());
     // The upgrade changes no partitions or indexes, so it accepts no change that a refused command

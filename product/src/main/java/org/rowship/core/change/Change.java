@@ -18,7 +18,12 @@ import org.rowship.core.version.VersionVector;
  * @param base the change that this one replaced
  */
 public record Change(
-    RowKey key, int schemaVersionId, byte @Nullable [] values, Stamp stamp, ChangeId base) {
+    RowKey key,
+    int schemaVersionId,
+    byte @Nullable [] values,
+    Stamp stamp,
+    ChangeId base,
+    ChangeKind kind) {
   /** The capture trigger refuses larger rows, which bounds the agent's memory. */
   public static final int MAX_IMAGE_BYTES = 32 << 20;
 
@@ -37,6 +42,11 @@ public record Change(
   /** The edit time of a key that has a token and never had a row: 1970-01-01 UTC. */
   private static final long NEVER_EDITED_MICROS = -946_684_800_000_000L;
 
+  public Change(
+      RowKey key, int schemaVersionId, byte @Nullable [] values, Stamp stamp, ChangeId base) {
+    this(key, schemaVersionId, values, stamp, base, ChangeKind.UNSPECIFIED);
+  }
+
   /** Returns a change that only names a row, for a lookup. */
   public static Change ofKey(RowKey key, int schemaVersionId) {
     return new Change(
@@ -48,7 +58,17 @@ public record Change(
   }
 
   public Change withBase(ChangeId newBase) {
-    return newBase.equals(base) ? this : new Change(key, schemaVersionId, values, stamp, newBase);
+    return newBase.equals(base)
+        ? this
+        : new Change(key, schemaVersionId, values, stamp, newBase, kind);
+  }
+
+  public Change withStamp(Stamp newStamp) {
+    return new Change(key, schemaVersionId, values, newStamp, base, kind);
+  }
+
+  public Change withValues(int newSchemaVersionId, byte @Nullable [] newValues) {
+    return new Change(key, newSchemaVersionId, newValues, stamp, base, kind);
   }
 
   /**
@@ -61,7 +81,8 @@ public record Change(
         schemaVersionId,
         values,
         new Stamp(new ChangeId(origin, id().counter()), 0, stamp.editedAtMicros(), tokenHolder, 0),
-        ChangeId.NONE);
+        ChangeId.NONE,
+        kind);
   }
 
   /**
@@ -89,7 +110,7 @@ public record Change(
   public static VersionVector findTransferBases(List<Change> changes) {
     ListMultimap<Long, Long> countersByOrigin = ArrayListMultimap.create();
     for (Change change : changes) {
-      if (change.stamp.mayBeTransfer() && change.hasForeignBase()) {
+      if (change.mayBeTransfer() && change.hasForeignBase()) {
         countersByOrigin.put(change.base.origin(), change.base.counter());
       }
     }
@@ -109,6 +130,16 @@ public record Change(
       byteCount += change.getByteCount();
     }
     return byteCount;
+  }
+
+  /** Returns whether this may be a token transfer, which repeats the values of its base. */
+  public boolean mayBeTransfer() {
+    return stamp.mayBeTransfer() && !kind.isEdit();
+  }
+
+  /** Returns whether this gives the token to another office, which no edit does. */
+  public boolean isReleaseOrGrant() {
+    return stamp.tokenHolder() != 0 && stamp.tokenHolder() != id().getOfficeId();
   }
 
   public boolean isLink() {

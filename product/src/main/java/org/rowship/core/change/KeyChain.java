@@ -7,7 +7,7 @@ import org.rowship.core.version.VersionVector;
 /**
  * Joins one transaction's changes of one key into a chain, if capture has left a link for them. The
  * last change gets the stamp that the origin stored: the highest version and token epoch, and for a
- * delete the ID and time of the delete that was captured last.
+ * delete the ID, time and kind of the delete that was captured last.
  *
  * <p>It takes the outbox rows twice, in the order of their writes, so it need not hold them.
  */
@@ -16,8 +16,8 @@ public final class KeyChain {
   private boolean hasLink;
   private long maxVersion;
   private long maxEpoch;
-  private @Nullable Stamp lastWrittenDelete;
-  private @Nullable Stamp lastCapturedDelete;
+  private @Nullable Change lastWrittenDelete;
+  private @Nullable Change lastCapturedDelete;
 
   /** The predecessor of the next change, and the least that its stamp must have. */
   private ChangeId base = ChangeId.NONE;
@@ -43,9 +43,9 @@ public final class KeyChain {
     if (row.isLink()) {
       hasLink = true;
     } else if (row.isDelete()) {
-      lastWrittenDelete = stamp;
+      lastWrittenDelete = row;
       if (lastCapturedDelete == null || lastCapturedDelete.id().counter() < stamp.id().counter()) {
-        lastCapturedDelete = stamp;
+        lastCapturedDelete = row;
       }
     }
   }
@@ -56,11 +56,12 @@ public final class KeyChain {
       return change;
     }
     Stamp own = change.stamp();
-    Stamp identity = own;
+    Change source = change;
     if (lastWrittenDelete != null && lastCapturedDelete != null) {
-      identity = own.equals(lastWrittenDelete) ? lastCapturedDelete : identity;
-      identity = own.equals(lastCapturedDelete) ? lastWrittenDelete : identity;
+      source = own.equals(lastWrittenDelete.stamp()) ? lastCapturedDelete : source;
+      source = own.equals(lastCapturedDelete.stamp()) ? lastWrittenDelete : source;
     }
+    Stamp identity = source.stamp();
     Stamp stamp =
         new Stamp(
             identity.id(),
@@ -69,7 +70,8 @@ public final class KeyChain {
             identity.tokenHolder(),
             isLast ? maxEpoch : Math.max(minEpoch, own.tokenEpoch()));
     Change linked =
-        new Change(change.key(), change.schemaVersionId(), change.values(), stamp, base);
+        new Change(
+            change.key(), change.schemaVersionId(), change.values(), stamp, base, source.kind());
     base = stamp.id();
     minVersion = stamp.version() + 1;
     minEpoch = stamp.tokenEpoch();

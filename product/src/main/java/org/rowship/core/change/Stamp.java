@@ -28,7 +28,7 @@ public record Stamp(
 
   /**
    * Returns whether the change may be a token transfer, which repeats the values of its base. A
-   * revocation cannot be told from a later edit of the same row.
+   * revocation has the stamp of a later edit of the same row; see {@link ChangeKind#isEdit}.
    */
   public boolean mayBeTransfer() {
     return tokenHolder != 0

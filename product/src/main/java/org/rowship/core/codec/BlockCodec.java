@@ -1,5 +1,6 @@
 package org.rowship.core.codec;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +10,7 @@ import org.rowship.core.change.Change;
 /**
  * Encodes a list of changes as one block: its uncompressed size (0 if it is not compressed), the
  * schema version of each change, the stamps, and then the keys and the values of each schema
- * version.
+ * version. A {@link KindFrame} can follow.
  */
 public final class BlockCodec {
   /** The sum of {@link Change#getByteCount()} at which a writer ends a block. */
@@ -64,7 +65,12 @@ public final class BlockCodec {
       ImageColumns.encode(images.keys, output);
       ImageColumns.encode(images.values, output);
     }
-    return Compression.compress(output);
+    byte[] kinds = KindFrame.encode(changes);
+    if (kinds.length == 0) {
+      return Compression.compress(output);
+    }
+    byte[] frame = Compression.compressToFrame(output);
+    return ByteBuffer.allocate(frame.length + kinds.length).put(frame).put(kinds).array();
   }
 
   public static List<Change> decode(byte[] block) {
@@ -73,6 +79,6 @@ public final class BlockCodec {
 
   /** Refuses a block that decompresses to more than {@code maxBytes}. */
   public static ParsedBlock parse(byte[] block, int maxBytes) {
-    return new ParsedBlock(Compression.decompress(block, maxBytes));
+    return new ParsedBlock(block, maxBytes);
   }
 }

@@ -36,6 +36,12 @@ public final class Compression {
           .writeRaw(plain.getBuffer(), 0, size)
           .toByteArray();
     }
+    return compressToFrame(plain);
+  }
+
+  /** Like {@link #compress}, with a zstd frame also for few bytes. */
+  static byte[] compressToFrame(Encoder plain) {
+    int size = plain.getSize();
     int capacity = (int) Zstd.compressBound(size);
     Encoder output = new Encoder(capacity + 10).writeUnsigned(size);
     int start = output.reserve(capacity);
@@ -57,6 +63,16 @@ public final class Compression {
           "a zstd frame exceeds its bound");
     }
     return frame.position();
+  }
+
+  /** Returns the offset after the first zstd frame of a valid block, or its length without one. */
+  static int findFrameEnd(byte[] block) {
+    Decoder input = new Decoder(block);
+    if (input.readUnsigned() == 0) {
+      return block.length;
+    }
+    int start = input.skip(0);
+    return start + (int) Zstd.findFrameCompressedSize(block, start, block.length - start);
   }
 
   /** Refuses a block that decompresses to more than {@code maxBytes}. */

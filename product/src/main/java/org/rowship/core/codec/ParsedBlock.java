@@ -3,7 +3,9 @@ package org.rowship.core.codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.ChangeKind;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.version.ChangeId;
@@ -40,8 +42,12 @@ public final class ParsedBlock {
   /** The keys and then the values of each group. */
   private final List<ImageColumns> columns = new ArrayList<>();
 
-  ParsedBlock(Decoder input) {
+  private final Map<Integer, ChangeKind> kindsByIndex;
+
+  ParsedBlock(byte[] block, int maxBytes) {
+    Decoder input = Compression.decompress(block, maxBytes);
     tags = readTags(input);
+    kindsByIndex = KindFrame.decode(block, tags.length);
     stamps = new StampFields(tags.length, input);
     int freeCellCount = MAX_CELL_COUNT;
     for (Group group : groups) {
@@ -101,7 +107,10 @@ public final class ParsedBlock {
               group.schemaVersionId,
               tags[index] == keyIndex ? images[keyIndex + 1][nextRows[keyIndex + 1]++] : null,
               stamps.getStamp(index),
-              stamps.getBase(index));
+              stamps.getBase(index),
+              kindsByIndex.isEmpty()
+                  ? ChangeKind.UNSPECIFIED
+                  : kindsByIndex.getOrDefault(index, ChangeKind.UNSPECIFIED));
     }
     return changes;
   }

@@ -4,8 +4,8 @@ package org.rowship.core.conflict;
  * What the head office does with an open loser. Each action except {@link Action#WAIT} is final for
  * that loser, and none adds a loser, so merging ends whatever a merge function returns.
  *
- * @param isRedundant whether the loser has no effect that the winner lacks: both are deletes, or
- *     inserts with the same values that cannot be two increments
+ * @param isRedundant whether the loser has no effect that the winner lacks, as for two plain
+ *     deletes
  * @param areRows whether neither the winner nor the loser is a delete
  * @param isExcluded whether the row is protected, or the loser was set aside or is from a retired
  *     office or an adopted copy

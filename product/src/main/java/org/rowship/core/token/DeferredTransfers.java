@@ -51,7 +51,7 @@ final class DeferredTransfers {
     List<Change> waiting = new ArrayList<>();
     for (Change change : changes) {
       long epoch = change.stamp().tokenEpoch();
-      if (change.stamp().mayBeTransfer()
+      if (change.mayBeTransfer()
           && (minEpochs.getOrDefault(change.key(), epoch) < epoch || !hasBase.test(change))) {
         minEpochs.merge(change.key(), epoch, Math::min);
         waiting.add(change);
@@ -72,7 +72,7 @@ final class DeferredTransfers {
     VersionVector.Builder predecessors = Change.findTransferBases(changes).toBuilder();
     Map<RowKey, Long> epochsByKey = new HashMap<>();
     changes.stream()
-        .filter(change -> change.stamp().mayBeTransfer())
+        .filter(change -> change.mayBeTransfer())
         .forEach(transfer -> epochsByKey.put(transfer.key(), transfer.stamp().tokenEpoch()));
     transfersById.values().stream()
         .filter(
@@ -108,12 +108,12 @@ final class DeferredTransfers {
   }
 
   /**
-   * A revocation cannot be told from an edit. A key's first token must precede the table token,
-   * whose next holder would create another. With a token condition, a first token can follow an
-   * unprotected tombstone of any epoch.
+   * What seems a revocation can be an edit of format 3. A key's first token must precede the table
+   * token, whose next holder would create another. With a token condition, a first token can follow
+   * an unprotected tombstone of any epoch.
    */
   private boolean isDeferrable(Change transfer) {
-    return transfer.stamp().tokenHolder() != transfer.id().getOfficeId()
+    return transfer.isReleaseOrGrant()
         && Math.min(transfer.stamp().tokenEpoch(), transfer.stamp().version()) > 1
         && !(transfer.isDelete() && hasTokenCondition.test(transfer.key().tableId()));
   }

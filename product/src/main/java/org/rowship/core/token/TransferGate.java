@@ -1,11 +1,8 @@
 package org.rowship.core.token;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.rowship.core.change.Change;
@@ -26,8 +23,6 @@ public final class TransferGate {
   private final Map<Integer, VersionVector> awaitedByChannel = new HashMap<>();
   private final Map<Integer, VersionVector> admittedByChannel = new HashMap<>();
   private final Map<Integer, DeferredTransfers> deferredByChannel = new HashMap<>();
-  private final Set<Integer> retiredIds = new HashSet<>();
-  private VersionVector classifiedChanges = VersionVector.EMPTY;
   private VersionVector loggedBeforeProbe = VersionVector.EMPTY;
   private VersionVector surviving = VersionVector.EMPTY;
 
@@ -61,47 +56,14 @@ public final class TransferGate {
     return getDeferred(changes.get(0).id().getOfficeId()).findPredecessors(removeEdits(changes));
   }
 
-  /**
-   * Returns whether {@link #recordRetiredOffices} is due for the manager's next segment. A
-   * retirement precedes its revocations in that channel, so all earlier segments must be applied.
-   */
-  public boolean needsRetiredOffices(VersionVector changes, VersionVector applied) {
-    return !classifiedChanges.containsAll(changes)
-        && applied.containsAll(admittedByChannel.getOrDefault(managerId, VersionVector.EMPTY));
-  }
-
-  /** States that the manager knew no other retirement when it made {@code changes}. */
-  public void recordRetiredOffices(
-      VersionVector changes, Set<Integer> retiredIds, VersionVector applied) {
-    classifiedChanges = classifiedChanges.subtract(applied).union(changes);
-    this.retiredIds.addAll(retiredIds);
-  }
-
-  /** Removes the changes that keep their token and cannot be revocations. */
+  /** Only the manager revokes, which shows for another office's edit also without its kind. */
   private List<Change> removeEdits(List<Change> changes) {
-    Set<ChangeId> transferIds = new HashSet<>();
-    List<Change> transfers = new ArrayList<>();
-    for (Change change : changes) {
-      if (change.id().getOfficeId() != change.stamp().tokenHolder()
-          || mayBeRevocation(change, transferIds)) {
-        transferIds.add(change.id());
-        transfers.add(change);
-      }
-    }
-    return transfers;
-  }
-
-  /**
-   * Only the manager revokes. The base is a change of the retired office, the grant to it, or an
-   * unprotected tombstone of which that office is the first holder.
-   */
-  private boolean mayBeRevocation(Change change, Set<ChangeId> earlierTransferIds) {
-    return change.id().getOfficeId() == managerId
-        && (!classifiedChanges.contains(change.id())
-            || retiredIds.contains(change.base().getOfficeId())
-            || earlierTransferIds.contains(change.base())
-            || getDeferred(managerId).contains(change.base())
-            || (change.isDelete() && hasTokenCondition.test(change.key().tableId())));
+    return changes.stream()
+        .filter(
+            change ->
+                change.isReleaseOrGrant()
+                    || (change.mayBeTransfer() && change.id().getOfficeId() == managerId))
+        .toList();
   }
 
   public boolean hasDeferredTransfers() {

@@ -81,7 +81,7 @@ final class RepairJob implements ApplyJob {
     heads.addAll(
         Sql.query(
             connection,
-            LOSERS.formatted(StoredChanges.LOSER_RECORD, relation.toSql()),
+            LOSERS.formatted(StoredChanges.ENTRY_RECORD, relation.toSql()),
             StoredChanges::readChange,
             relation.getParameters()));
     return heads;

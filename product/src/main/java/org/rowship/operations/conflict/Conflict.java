@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * One row of {@code rowship.conflict}, without the row values.
  *
  * @param conflictId a string, because many JSON readers round integers above 2^53
- * @param rowKey JSON text
+ * @param rowKey JSON text, like the new keys of key changes
  * @param editedAgain as in the view: null if it is unknown, or the conflict is resolved
  * @param editedSince whether keeping the loser may overwrite a later edit
  */
@@ -30,6 +30,8 @@ public record Conflict(
     @Nullable String kept,
     @Nullable String mergeError,
     boolean loserIsDelete,
+    @Nullable String winningNewKey,
+    @Nullable String losingNewKey,
     @Nullable Boolean editedAgain,
     boolean editedSince,
     @Nullable Instant resolvedAt,
@@ -44,7 +46,7 @@ public record Conflict(
   static final String COLUMNS =
       "conflict_id, table_name, row_key, kind, state, coalesce(rowship.get_office_name(resolved_winning_origin >> 48), winning_office) AS winning_office,"
           + " coalesce(resolved_winning_edited_at, winning_edited_at) AS winning_edited_at, losing_office, losing_edited_at, winning_change, kept, merge_error,"
-          + " losing_row IS NULL AS loser_is_delete, edited_again, resolved_at, resolved_by";
+          + " losing_row IS NULL AS loser_is_delete, winning_new_key, losing_new_key, edited_again, resolved_at, resolved_by";
 
   /** The state of a conflict, as in SQL. */
   public enum State {
@@ -133,6 +135,8 @@ public record Conflict(
         row.getString("kept"),
         row.getString("merge_error"),
         row.getBoolean("loser_is_delete"),
+        row.getString("winning_new_key"),
+        row.getString("losing_new_key"),
         editedAgain,
         !Boolean.FALSE.equals(editedAgain) && row.getString("kept") == null,
         readInstant(row, "resolved_at"),

@@ -18,6 +18,7 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.SetAsideMarkers;
 
 /** The open losers that the merger has not examined. */
@@ -33,6 +34,10 @@ record MergeQueue(Connection connection) {
    * The merge of a loser that was set aside would be rejected again. Format 2 writes no marker, but
    * a winner 2 microseconds after the loser is from {@link SetAsideRule}.
    *
+   * <p>Two deletes are redundant unless they come from different key changes. So is a token
+   * transfer that repeats the edit in the table, as when a release and a revocation have the same
+   * base.
+   *
    * <p>Two equal inserts can be two upserts that each add to a value. They are redundant only if
    * the table has no value column, both rows predate its replication, or the loser is an adopted
    * row.
@@ -41,8 +46,11 @@ record MergeQueue(Connection connection) {
       """
       SELECT e.conflict_id, e.key, %1$s,
         CASE WHEN e.row_values IS NULL THEN w._version IS NULL AND NOT EXISTS (
-            SELECT FROM rowship.violation v WHERE (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head OFFSET 0) OR %12$s
-          ELSE w.is_equal_insert AND (%9$s OR %10$s AND %11$s OR e.version = 0 AND NOT o.is_retired) END,
+            SELECT FROM rowship.violation v WHERE (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head OFFSET 0)
+            AND e.new_key IS NOT DISTINCT FROM (SELECT d.new_key FROM %12$s d WHERE d.compact_key = %13$s) AND e.new_key IS DISTINCT FROM '[]'
+            OR %14$s
+          WHEN e.token_holder NOT IN (0, e.origin >> 48) AND e.edited_at = w._edited_at THEN w.is_equal
+          ELSE w.is_equal AND greatest(w._version, e.version) <= 1 AND (%9$s OR %10$s AND %11$s OR e.version = 0 AND NOT o.is_retired) END,
         e.row_values IS NOT NULL AND w._version IS NOT NULL,
         e.version = 0 OR w._token_holder <> 0 OR w._edited_at = e.edited_at + interval '2 microseconds'
           OR o.is_retired OR %8$s,
@@ -52,7 +60,8 @@ record MergeQueue(Connection connection) {
               AND NOT EXISTS (SELECT FROM rowship.earlier_shape s WHERE s.shape_id = ?)
             ORDER BY key, conflict_id LIMIT %3$s) e) e
         CROSS JOIN LATERAL (SELECT e.origin >> 48 IN (SELECT id FROM rowship.office WHERE retired)) o (is_retired)
-        LEFT JOIN LATERAL (SELECT t._version, t._token_holder, t._edited_at, CASE WHEN greatest(t._version, e.version) <= 1 THEN %5$s = e.row_values END AS is_equal_insert
+        LEFT JOIN LATERAL (SELECT t._version, t._token_holder, t._edited_at,
+            CASE WHEN greatest(t._version, e.version) <= 1 OR t._edited_at = e.edited_at THEN %5$s = e.row_values END AS is_equal
           FROM %6$s t WHERE %7$s OFFSET 0) w ON true
       WHERE coalesce(e.preceding_bytes, 0) < %4$s ORDER BY e.key, e.conflict_id
       """;
@@ -103,6 +112,7 @@ record MergeQueue(Connection connection) {
    */
   List<Candidate> readPage(Table table, @Nullable Candidate after, long destroyedSequenceNumber)
       throws SQLException {
+    TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());
     String keyMatch =
         Sql.queryString(
             connection, "SELECT rowship.get_key_match(?::regclass, 'e.row_key')", table.name());
@@ -120,6 +130,8 @@ record MergeQueue(Connection connection) {
             table.schemaVersion().valueColumns().isEmpty(),
             TableInstaller.getAddedRowCondition("e.edited_at"),
             TableInstaller.getAddedRowCondition("w._edited_at"),
+            tombstones.getName(),
+            tombstones.compactImage("e.key"),
             SetAsideMarkers.getRemovalCondition()),
         row ->
             new Candidate(

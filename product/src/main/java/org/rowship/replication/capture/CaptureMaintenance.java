@@ -41,7 +41,8 @@ public final class CaptureMaintenance {
   public void run(Connection connection) throws SQLException {
     rotateOutbox(connection);
     Sql.execute(
-        connection, "DELETE FROM rowship.claimed_delete; DELETE FROM rowship.removed_token");
+        connection,
+        "DELETE FROM rowship.claimed_delete; DELETE FROM rowship.changed_row_key; DELETE FROM rowship.removed_token");
     for (int index = 0; index < OUTBOX_COUNT; index++) {
       if (++passCounts[index] % PASSES_PER_SWEEP == 0) {
         deleteCapturedRows(connection, "rowship.outbox_" + index);

@@ -154,7 +154,6 @@ final class ChangeSorter {
   }
 
   private static Change replaceValues(Change change, byte @Nullable [] values) {
-    return new Change(
-        change.key(), change.schemaVersionId(), values, change.stamp(), change.base());
+    return change.withValues(change.schemaVersionId(), values);
   }
 }

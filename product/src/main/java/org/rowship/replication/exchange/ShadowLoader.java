@@ -151,10 +151,11 @@ final class ShadowLoader {
       ChangeRelation deletes =
           new ChangeRelation(winners.stream().filter(Change::isDelete).toList())
               .withRowKey()
-              .withStamp();
+              .withStamp()
+              .withNewKey();
       Sql.update(
           connection,
-          new TombstoneTable(shadow).getInsert(deletes.toSql()),
+          new TombstoneTable(shadow).getInsert(deletes.toSql(), ChangeRelation.NEW_KEY),
           deletes.getParameters());
     }
   }

@@ -90,7 +90,7 @@ final class SnapshotBuilder {
     }
     writeQuery(
         SnapshotRole.SUPERSEDED_LOSER,
-        "SELECT " + StoredChanges.LOSER_RECORD + " FROM rowship.conflict_entry t WHERE NOT is_head",
+        "SELECT " + StoredChanges.ENTRY_RECORD + " FROM rowship.conflict_entry t WHERE NOT is_head",
         buffer);
     buffer.flush();
     if (!parallelScans.isEmpty()) {
@@ -258,7 +258,7 @@ final class SnapshotBuilder {
             connection,
             "SELECT %s FROM unnest('{%s}'::text[]) image, LATERAL (SELECT * FROM rowship.conflict_entry WHERE is_head AND table_id = %s AND key = decode(image, 'hex') OFFSET 0) t"
                 .formatted(
-                    StoredChanges.LOSER_RECORD,
+                    StoredChanges.ENTRY_RECORD,
                     keys.stream()
                         .map(key -> HexFormat.of().formatHex(key.key().image()))
                         .collect(Collectors.joining(",")),

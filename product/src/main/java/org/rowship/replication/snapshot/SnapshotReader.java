@@ -68,8 +68,7 @@ final class SnapshotReader {
         batch.add(SnapshotRole.SUPERSEDED_LOSER.assignTo(next));
         byteCount += next.getByteCount();
         if (role == SnapshotRole.HEAD) {
-          keyChanges.add(
-              new Change(next.key(), next.schemaVersionId(), null, next.stamp(), next.base()));
+          keyChanges.add(next.withValues(next.schemaVersionId(), null));
           hasValuesOfKey = true;
         }
       } else {

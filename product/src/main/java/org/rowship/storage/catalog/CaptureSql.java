@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.database.Sql;
@@ -42,6 +43,14 @@ final class CaptureSql {
   private final boolean isPartitioned;
   private final Map<String, Object> tableVariables;
 
+  /**
+   * Where the deletes of changed keys find their new keys.
+   *
+   * @param singleRead a statement that sets {@code changed_key} for a single row
+   * @param bulkRows the deleted rows with the further column {@code new_key}
+   */
+  private record KeyChanges(String singleRead, String bulkRows) {}
+
   CaptureSql(Table table, boolean isPartitioned, Map<String, Object> tableVariables) {
     this.table = table;
     this.isPartitioned = isPartitioned;
@@ -65,12 +74,18 @@ final class CaptureSql {
             + logReplacedRows()
             + captureUpdates("old_rows", "new_rows"));
     bodies.put(
-        "delete", takeMark + logReplacedRows() + captureDeletes(oldRows, restampRows(oldRows)));
+        "delete",
+        takeMark + logReplacedRows() + captureDeletes(oldRows, restampRows(oldRows), null));
     if (isPartitioned) {
       String oldRow = selectRows(selectFields("OLD"), "");
       Map<String, String> variables = new HashMap<>();
       variables.put("capture_update", captureUpdates(selectFields("OLD"), selectFields("NEW")));
-      variables.put("capture_delete", captureDeletes(oldRow, restampRows(oldRow)));
+      KeyChanges keyChanges =
+          new KeyChanges(
+              "changed_key := rowship.exchange_new_key(%s, %s, deleted_key, NULL);"
+                  .formatted(table.id(), SINGLE_BASE),
+              "(SELECT n.*, NULL::text AS new_key FROM " + oldRow + " n)");
+      variables.put("capture_delete", captureDeletes(oldRow, restampRows(oldRow), keyChanges));
       String newRow = selectRows(selectFields("NEW"), getImageColumns());
       variables.put("capture_insert", captureInserts(newRow));
       variables.put("queue_checks", queueChecks(newRow));
@@ -213,13 +228,22 @@ final class CaptureSql {
   private String captureKeyChanges() {
     String filter = "(SELECT * FROM %s n WHERE key_changes[n.row_index])";
     String newRows = selectNumberedRows("new_rows", getImageColumns());
-    String oldKeys = filter.formatted(selectNumberedRows("old_rows", ""));
+    String oldRows = selectNumberedRows("old_rows", "");
+    String oldKeys = filter.formatted(oldRows);
+    String newKeys =
+        selectNumberedRows(
+            "new_rows", ", " + KindColumns.getNewKey(schemaVersion, "r") + " AS new_key");
+    KeyChanges keyChanges =
+        new KeyChanges(
+            "SELECT n.new_key INTO changed_key FROM %s n;".formatted(filter.formatted(newKeys)),
+            "(SELECT n.*, k.new_key FROM %s n FULL JOIN (SELECT k.row_index, k.new_key FROM %s k) k USING (row_index) OFFSET 0)"
+                .formatted(oldKeys, filter.formatted(newKeys)));
     return renderFragment(
         "key_changes",
         newRows,
         Map.of(
             "is_changed", IS_CHANGED,
-            "capture_old_keys", captureDeletes(oldKeys, ""),
+            "capture_old_keys", captureDeletes(oldKeys, "", keyChanges),
             "capture_new_keys", captureInserts(filter.formatted(newRows)),
             "restamp_old_keys", restampRows(oldKeys),
             "queue_checks", queueChecks(filter.formatted(newRows))));
@@ -229,33 +253,35 @@ final class CaptureSql {
     return renderFragment("queue_checks", rows, Map.of());
   }
 
-  private String captureDeletes(String rows, String restamp) {
+  private String captureDeletes(String rows, String restamp, @Nullable KeyChanges keyChanges) {
     String stamp = "rowship.get_origin(), drawn_counter, new_version, deleted_at, epoch, holder";
-    String tombstone = "(" + stamp + ", deleted_key)";
+    String tombstone = "(" + stamp + ", deleted_key, changed_key)";
     String storeDeletes =
         """
         WITH n AS MATERIALIZED (
           SELECT rowship.get_origin() AS origin,
             CASE WHEN rowship.has_counter_block() THEN rowship.draw_block_counter() ELSE rowship.draw_counter() END AS counter,
             n.version + 1 AS version, clock_timestamp() AS edited_at, n.token_epoch, n.token_holder, n.compact_key,
-            n.origin AS base_origin, n.counter AS base_counter%s FROM %s n WHERE %s),
-        stored AS (INSERT INTO %s SELECT n.origin, n.counter, n.version, n.edited_at, n.token_epoch, n.token_holder, n.compact_key FROM n"""
+            n.origin AS base_origin, n.counter AS base_counter, %s AS new_key%s FROM %s n WHERE %s),
+        stored AS (INSERT INTO %s SELECT n.origin, n.counter, n.version, n.edited_at, n.token_epoch, n.token_holder, n.compact_key, n.new_key FROM n"""
             .formatted(
+                keyChanges == null ? "NULL::text" : "n.new_key",
                 TokenSql.selectGuardColumns(table, "n"),
-                rows,
+                keyChanges == null ? rows : keyChanges.bulkRows(),
                 claimDelete("n.origin, n.counter, n.compact_key"),
                 tombstones.getName());
     String selectDeletes =
-        selectDelete(STAMP, "n.base_origin, n.base_counter", schemaVersion.id(), "n")
+        selectDelete("n.base_origin, n.base_counter", keyChanges != null)
             + " FROM n UNION ALL "
             + selectHint("n.base_origin, n.base_counter")
             + " FROM n WHERE delete_mark IS NOT NULL";
     String single =
-        "(VALUES %s) n (origin, counter, version, edited_at, token_epoch, token_holder, compact_key)"
+        "(VALUES %s) n (origin, counter, version, edited_at, token_epoch, token_holder, compact_key, new_key)"
             .formatted(tombstone);
     Map<String, String> variables = new HashMap<>();
     variables.put("token_guard", TokenSql.getWriteGuard(table, rows));
     variables.put("tombstone", tombstone);
+    variables.put("read_new_key", keyChanges == null ? "" : keyChanges.singleRead());
     variables.put("old_key_match", joinKeyColumns("t.%s = old_key.k%s", " AND "));
     variables.put(
         "claim_single",
@@ -264,7 +290,7 @@ final class CaptureSql {
             : "");
     variables.put(
         "append_single",
-        appendRow(selectDelete(STAMP, SINGLE_BASE, schemaVersion.id(), "n") + " FROM " + single)
+        appendRow(selectDelete(SINGLE_BASE, keyChanges != null) + " FROM " + single)
             + "IF delete_mark IS NOT NULL THEN %s END IF;"
                 .formatted(appendChunks(selectHint(SINGLE_BASE) + " FROM " + single)));
     variables.put(
@@ -291,11 +317,10 @@ final class CaptureSql {
 
   /** A hint is a link of version 0 that has the mark and the trigger depth in its token fields. */
   private String selectHint(String base) {
-    return selectDelete(
+    return selectLink(
         "n.origin, n.counter, 0::int8, n.edited_at, greatest(delete_mark, 0), least(pg_trigger_depth(), %s)"
             .formatted(Office.MAX_ID),
         base,
-        Change.LINK_SCHEMA_VERSION_ID,
         "n");
   }
 
@@ -313,7 +338,7 @@ final class CaptureSql {
   private String replaceTombstones(String source) {
     return selectLinks(
         "n",
-        "%s, rowship.replace_tombstone(ROW(%s, n.compact_key)::%s) d%s"
+        "%s, rowship.replace_tombstone(ROW(%s, n.compact_key, n.new_key)::%s) d%s"
             .formatted(source, STAMP, tombstones.getName(), TokenSql.getInsertFilter(table)));
   }
 
@@ -337,14 +362,29 @@ final class CaptureSql {
     String stamp =
         "%1$s.origin, %1$s.counter, d.version + 1, d.edited_at, rowship.get_next_epoch(d.token_epoch, d.token_holder, %1$s.token_holder), %1$s.token_holder"
             .formatted(change);
-    return selectDelete(stamp, "d.origin, d.counter", Change.LINK_SCHEMA_VERSION_ID, "d")
-        + " FROM "
-        + source;
+    return selectLink(stamp, "d.origin, d.counter", "d") + " FROM " + source;
   }
 
-  private String selectDelete(String stamp, String base, int schemaVersionId, String tombstone) {
-    return "SELECT %s, %s, %s, %s, %s, NULL::bytea"
-        .formatted(stamp, table.id(), base, schemaVersionId, tombstones.getKeyImage(tombstone));
+  private String selectLink(String stamp, String base, String tombstone) {
+    return selectTombstone(stamp, base, Change.LINK_SCHEMA_VERSION_ID, tombstone, "NULL::bytea");
+  }
+
+  private String selectDelete(String base, boolean hasNewKey) {
+    return selectTombstone(
+        STAMP
+            + KindColumns.getEditFlag(table)
+            + (hasNewKey ? KindColumns.getKeyChangeFlag("n.new_key") : ""),
+        base,
+        schemaVersion.id(),
+        "n",
+        hasNewKey ? KindColumns.getDeleteValues("n.new_key") : "NULL::bytea");
+  }
+
+  private String selectTombstone(
+      String stamp, String base, int schemaVersionId, String tombstone, String values) {
+    return "SELECT %s, %s, %s, %s, %s, %s"
+        .formatted(
+            stamp, table.id(), base, schemaVersionId, tombstones.getKeyImage(tombstone), values);
   }
 
   private String appendSingle(String base, String source) {
@@ -363,7 +403,14 @@ final class CaptureSql {
             .anyMatch(type -> type == WireType.BYTEA || type == WireType.NUMERIC);
     String key = hasLongKeys ? checkImage("n.key", MAX_KEY_BYTES, "key") : "n.key";
     return "SELECT %s, %s, %s, %s, %s, %s FROM %s"
-        .formatted(stamp, table.id(), base, schemaVersion.id(), key, values, source);
+        .formatted(
+            stamp + KindColumns.getEditFlag(table),
+            table.id(),
+            base,
+            schemaVersion.id(),
+            key,
+            values,
+            source);
   }
 
   private static String checkImage(String image, int maxBytes, String kind) {

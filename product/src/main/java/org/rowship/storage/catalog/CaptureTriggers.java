@@ -141,6 +141,8 @@ public final class CaptureTriggers {
             .collect(Collectors.joining(", ", "VARIADIC ARRAY[", "]")));
     variables.put("tombstones", tombstones.getName());
     variables.put("new_key_match", schemaVersion.getKeyMatch("NEW"));
+    variables.put("old_compact_key", tombstones.getCompactKey("OLD"));
+    variables.put("new_key", KindColumns.getNewKey(schemaVersion, "NEW"));
     variables.put("new_compact_key", tombstones.getCompactKey("NEW"));
     variables.put(
         "value_guard",

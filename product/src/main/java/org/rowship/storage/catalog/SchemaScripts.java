@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.rowship.core.change.ChangeKind;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.database.ScriptDirectory;
@@ -182,6 +183,7 @@ public final class SchemaScripts {
   private static Map<String, Object> getVariables(int officeId) {
     Map<String, Object> variables = new HashMap<>(CaptureTriggers.getSupportVariables());
     variables.put("office_id", officeId);
+    variables.put("max_new_key_bytes", ChangeKind.MAX_NEW_KEY_BYTES);
     variables.put("table_token_id", TokenSql.TABLE_TOKEN_ID);
     variables.put("revocation_epoch_step", Stamp.REVOCATION_EPOCH_STEP);
     variables.put("set_trigger_conditions", Sql.readScript("trigger_conditions.sql"));

@@ -44,12 +44,7 @@ public record SchemaVersionStep(
 
   public Change convertChange(Change change) {
     byte[] values = change.values();
-    return new Change(
-        change.key(),
-        toSchemaVersionId,
-        values == null ? null : convertImage(values),
-        change.stamp(),
-        change.base());
+    return change.withValues(toSchemaVersionId, values == null ? null : convertImage(values));
   }
 
   private byte[] convertImage(byte[] image) {

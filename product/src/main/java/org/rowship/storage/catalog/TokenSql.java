@@ -213,7 +213,6 @@ public final class TokenSql {
             ? "('x' || encode(substr(%s, 1, 8), 'hex'))::bit(64)::int8"
                 .formatted(new TombstoneTable(schemaVersion).compactImage("h.key"))
             : "NULL");
-    variables.put("old_compact_key", new TombstoneTable(schemaVersion).getCompactKey("OLD"));
     variables.put("token_query", getTokenQuery(schemaVersion, schemaVersion.getKeyMatch("k")));
     variables.put(
         "key_declarations",

@@ -33,29 +33,35 @@ public final class TombstoneTable {
    * log. Only a condition on its {@code compact_key} uses the index.
    */
   public String getSubquery() {
-    return "(SELECT origin, counter, version, edited_at, token_epoch::int8, token_holder, %s AS table_id, %s AS key, compact_key FROM %s d)"
+    return "(SELECT origin, counter, version, edited_at, token_epoch::int8, token_holder, %s AS table_id, %s AS key, compact_key, new_key FROM %s d)"
         .formatted(schemaVersion.tableId(), getKeyImage("d"), name);
   }
 
   /**
    * Inserts {@code source}, a relation {@code u} with the stamp columns and the image {@code key}.
+   * {@code newKey} is SQL for the column {@code new_key}.
    */
-  public String getInsert(String source) {
-    return "INSERT INTO %s SELECT origin, counter, version, edited_at, token_epoch, token_holder, %s FROM %s"
-        .formatted(name, compactImage("u.key"), source);
+  public String getInsert(String source, String newKey) {
+    return "INSERT INTO %s SELECT origin, counter, version, edited_at, token_epoch, token_holder, %s, %s FROM %s"
+        .formatted(name, compactImage("u.key"), newKey, source);
   }
 
   /** Like {@link #getInsert}, but replaces existing tombstones. */
-  public String getUpsert(String source) {
-    return getInsert(source)
-        + " ON CONFLICT (compact_key) DO UPDATE SET (origin, counter, version, edited_at, token_epoch, token_holder)"
-        + " = (excluded.origin, excluded.counter, excluded.version, excluded.edited_at, excluded.token_epoch, excluded.token_holder)";
+  public String getUpsert(String source, String newKey) {
+    return getInsert(source, newKey)
+        + " ON CONFLICT (compact_key) DO UPDATE SET (origin, counter, version, edited_at, token_epoch, token_holder, new_key)"
+        + " = (excluded.origin, excluded.counter, excluded.version, excluded.edited_at, excluded.token_epoch, excluded.token_holder, excluded.new_key)";
   }
 
   public void create(Connection connection) throws SQLException {
     Sql.execute(
         connection,
         SqlTemplate.render("capture/tombstone_table.sql", Map.of("tombstones", getName())));
+  }
+
+  /** Converts a table of format 2 or 3, whose triggers the same transaction must replace. */
+  public void addNewKeyColumn(Connection connection) throws SQLException {
+    Sql.execute(connection, "ALTER TABLE " + name + " ADD IF NOT EXISTS new_key text");
   }
 
   /** Returns SQL for the key image of the tombstone with the alias {@code tombstone}. */

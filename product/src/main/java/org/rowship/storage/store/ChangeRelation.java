@@ -12,6 +12,7 @@ import org.rowship.core.codec.MalformedDataException;
 import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.WireType;
 import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.KindColumns;
 import org.rowship.storage.catalog.SchemaVersion;
 
 /**
@@ -30,6 +31,9 @@ public final class ChangeRelation {
    */
   public static final String KEY_MATCH =
       " WHERE t.table_id = ANY (ARRAY[u.table_id]) AND t.key = u.key";
+
+  /** The new key of a key change, as the side tables store it. */
+  public static final String NEW_KEY = "convert_from(u.new_key, 'UTF8')";
 
   private final List<Change> changes;
   private final List<String> names = new ArrayList<>();
@@ -95,6 +99,11 @@ public final class ChangeRelation {
         .withNumber("edited_at", WireType.TIMESTAMPTZ, change -> change.stamp().editedAtMicros())
         .withNumber("token_epoch", WireType.INT8, change -> change.stamp().tokenEpoch())
         .withNumber("token_holder", WireType.INT4, change -> change.stamp().tokenHolder());
+  }
+
+  /** Adds what {@link #NEW_KEY} reads. */
+  public ChangeRelation withNewKey() {
+    return withBytes("new_key", KindColumns::encodeNewKey);
   }
 
   public ChangeRelation withBase() {

@@ -22,6 +22,7 @@ import org.rowship.core.conflict.Loser;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
+import org.rowship.storage.catalog.KindColumns;
 import org.rowship.storage.catalog.SchemaVersion;
 
 /**
@@ -33,7 +34,7 @@ public final class ConflictStore {
 
   /** Selects {@code rowship.conflict_entry t} without its values. */
   public static final String STAMP_RECORD =
-      StoredChanges.LOSER_RECORD.replace(
+      StoredChanges.ENTRY_RECORD.replace(
           "t.row_values", "CASE WHEN t.row_values IS NOT NULL THEN ''::bytea END");
 
   private final Connection connection;
@@ -99,7 +100,7 @@ public final class ConflictStore {
 
   /** Returns the heads with the key and the ID of one of {@code changes}, with their values. */
   public List<Loser> findHeads(List<Change> changes) throws SQLException {
-    return readById(StoredChanges.LOSER_RECORD, changes);
+    return readById(StoredChanges.ENTRY_RECORD, changes);
   }
 
   private List<Loser> readByKey(String record, List<Change> changes, String condition)
@@ -193,24 +194,28 @@ public final class ConflictStore {
   /**
    * Logs heads of one schema version. An existing entry keeps its values, and becomes a head.
    *
-   * @param winnerIds returns the change ID of a loser's winner
+   * @param winners returns a loser's winner
    */
   void insertHeads(
       SchemaVersion schemaVersion,
       List<Change> losers,
       boolean isReported,
-      Function<Change, ChangeId> winnerIds)
+      Function<Change, Change> winners)
       throws SQLException {
     if (losers.isEmpty()) {
       return;
     }
     ChangeRelation relation =
         withConflictIds(losers)
-            .withNumber("winner_origin", WireType.INT8, loser -> winnerIds.apply(loser).origin())
-            .withNumber("winner_counter", WireType.INT8, loser -> winnerIds.apply(loser).counter());
-    Map<String, String> columns = new LinkedHashMap<>(getStateColumns(true, isReported));
+            .withNewKey()
+            .withNumber("winner_origin", WireType.INT8, loser -> winners.apply(loser).id().origin())
+            .withNumber(
+                "winner_counter", WireType.INT8, loser -> winners.apply(loser).id().counter())
+            .withBytes("winner_new_key", loser -> KindColumns.encodeNewKey(winners.apply(loser)));
+    Map<String, String> columns = new LinkedHashMap<>(getEntryColumns(true, isReported));
     columns.put("first_winner_origin", "winner_origin");
     columns.put("first_winner_counter", "winner_counter");
+    columns.put("first_winner_new_key", "convert_from(winner_new_key, 'UTF8')");
     columns.put("is_first_winner_local", "winner_origin = (SELECT rowship.get_origin())");
     if (insertEntries(entryTable, schemaVersion, relation, columns) < losers.size()) {
       updateEntries(
@@ -234,14 +239,22 @@ public final class ConflictStore {
       boolean isReported)
       throws SQLException {
     insertEntries(
-        logName, schemaVersion, withConflictIds(losers), getStateColumns(isHead, isReported));
+        logName,
+        schemaVersion,
+        withConflictIds(losers).withNewKey(),
+        getEntryColumns(isHead, isReported));
   }
 
-  private static Map<String, String> getStateColumns(boolean isHead, boolean isReported) {
+  private static Map<String, String> getEntryColumns(boolean isHead, boolean isReported) {
     return ImmutableMap.of(
-        "conflict_id", "conflict_id",
-        "is_head", String.valueOf(isHead),
-        "is_reported", String.valueOf(isReported));
+        "conflict_id",
+        "conflict_id",
+        "new_key",
+        ChangeRelation.NEW_KEY,
+        "is_head",
+        String.valueOf(isHead),
+        "is_reported",
+        String.valueOf(isReported));
   }
 
   /**

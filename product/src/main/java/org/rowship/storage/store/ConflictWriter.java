@@ -24,7 +24,7 @@ import org.rowship.storage.catalog.SchemaVersion;
 /** Collects how merges change the losers and missing bases of rows, and writes that in sets. */
 public final class ConflictWriter {
   private final ListMultimap<LoserAction, Change> losers = ArrayListMultimap.create();
-  private final Map<RowKey, ChangeId> winnerIdsByKey = new HashMap<>();
+  private final Map<RowKey, Change> winnersByKey = new HashMap<>();
   private final List<Change> newMissingBases = new ArrayList<>();
   private final List<Change> arrivedBases = new ArrayList<>();
 
@@ -35,7 +35,7 @@ public final class ConflictWriter {
         merged,
         (action, loser) -> {
           losers.put(action, loser);
-          winnerIdsByKey.computeIfAbsent(loser.key(), key -> merged.getWinner().id());
+          winnersByKey.computeIfAbsent(loser.key(), key -> merged.getWinner());
         });
     Set<ChangeId> storedIds = new HashSet<>();
     for (Change base : storedBases) {
@@ -68,10 +68,9 @@ public final class ConflictWriter {
   /** All new losers must have {@code schemaVersion}. */
   public void writeDifferences(ConflictStore conflicts, SchemaVersion schemaVersion)
       throws SQLException {
-    Function<Change, ChangeId> winnerIds = loser -> requireNonNull(winnerIdsByKey.get(loser.key()));
-    conflicts.insertHeads(schemaVersion, losers.get(LoserAction.INSERT_REPORTED), true, winnerIds);
-    conflicts.insertHeads(
-        schemaVersion, losers.get(LoserAction.INSERT_UNREPORTED), false, winnerIds);
+    Function<Change, Change> winners = loser -> requireNonNull(winnersByKey.get(loser.key()));
+    conflicts.insertHeads(schemaVersion, losers.get(LoserAction.INSERT_REPORTED), true, winners);
+    conflicts.insertHeads(schemaVersion, losers.get(LoserAction.INSERT_UNREPORTED), false, winners);
     conflicts.markReported(losers.get(LoserAction.REPORT));
     conflicts.markSuperseded(losers.get(LoserAction.SUPERSEDE));
     conflicts.deleteEntries(losers.get(LoserAction.DELETE));

@@ -14,6 +14,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
+import org.rowship.storage.catalog.KindColumns;
 import org.rowship.storage.catalog.SchemaVersion;
 
 /**
@@ -26,8 +27,11 @@ public final class StoredChanges {
   /** The memory of a decoded change without its key and values. */
   public static final int STAMP_HEAP_BYTES = 256;
 
-  /** Selects {@code rowship.conflict_entry t}. */
-  public static final String LOSER_RECORD = getSideRecord("t.shape_id", "t.row_values");
+  /** Selects a table {@code t} with the stamp, key and values of {@code rowship.conflict_entry}. */
+  public static final String LOSER_RECORD = getSideRecord("t.shape_id", "", "t.row_values");
+
+  /** Selects {@code rowship.conflict_entry t}, also with the new key of a key change. */
+  public static final String ENTRY_RECORD = getRecordWithNewKey("t.shape_id", "t.row_values");
 
   /** Matches the tombstone subquery {@code t} with the values in {@code rowship.violation e}. */
   public static final String IS_EVICTION =
@@ -68,10 +72,10 @@ public final class StoredChanges {
   private static String getTombstoneRecord(SchemaVersion schemaVersion, String evictedValues) {
     return "coalesce((SELECT %s FROM %s.violation e WHERE %s), %s)"
         .formatted(
-            getSideRecord("e.shape_id", evictedValues),
+            getSideRecord("e.shape_id", "", evictedValues),
             schemaVersion.getSideSchema(),
             IS_EVICTION,
-            getSideRecord(String.valueOf(schemaVersion.id()), "NULL::bytea"));
+            getRecordWithNewKey(String.valueOf(schemaVersion.id()), "NULL"));
   }
 
   /** Returns the condition that {@code known} lacks the change ID in two columns. */
@@ -116,20 +120,30 @@ public final class StoredChanges {
   /** Takes the binary value of each column. Only the last, the row's values, may be null. */
   public static Change decodeColumns(byte[][] columns) {
     ChangeId id = new ChangeId(Longs.fromByteArray(columns[0]), Longs.fromByteArray(columns[1]));
+    int tokenHolderColumn = Ints.fromByteArray(columns[5]);
     Stamp stamp =
         new Stamp(
             id,
             Longs.fromByteArray(columns[2]),
             Longs.fromByteArray(columns[3]),
-            Ints.fromByteArray(columns[5]),
+            KindColumns.removeFlags(tokenHolderColumn),
             Longs.fromByteArray(columns[4]));
     ChangeId base = new ChangeId(Longs.fromByteArray(columns[7]), Longs.fromByteArray(columns[8]));
     RowKey key = new RowKey(Ints.fromByteArray(columns[6]), requireNonNull(columns[10]));
-    return new Change(key, Ints.fromByteArray(columns[9]), columns[11], stamp, base);
+    return KindColumns.applyFlags(
+        new Change(key, Ints.fromByteArray(columns[9]), columns[11], stamp, base),
+        tokenHolderColumn);
   }
 
-  private static String getSideRecord(String schemaVersionId, String values) {
-    return "record_send(ROW(t.origin, t.counter, t.version, t.edited_at, t.token_epoch, t.token_holder, t.table_id, 0::int8, 0::int8, %s, t.key, %s))"
-        .formatted(schemaVersionId, values);
+  private static String getRecordWithNewKey(String schemaVersionId, String values) {
+    return getSideRecord(
+        schemaVersionId,
+        KindColumns.getKeyChangeFlag("t.new_key"),
+        "coalesce(%s, %s)".formatted(values, KindColumns.getDeleteValues("t.new_key")));
+  }
+
+  private static String getSideRecord(String schemaVersionId, String flag, String values) {
+    return "record_send(ROW(t.origin, t.counter, t.version, t.edited_at, t.token_epoch, t.token_holder%s, t.table_id, 0::int8, 0::int8, %s, t.key, %s))"
+        .formatted(flag, schemaVersionId, values);
   }
 }

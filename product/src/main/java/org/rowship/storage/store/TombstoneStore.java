@@ -74,16 +74,17 @@ public final class TombstoneStore {
   }
 
   public void writeTombstones(List<Change> changes) throws SQLException {
-    ChangeRelation relation = createKeyRelation(changes).withStamp();
-    executeUpdate(changes, relation, table.getUpsert(relation.toSql()));
+    ChangeRelation relation = createKeyRelation(changes).withStamp().withNewKey();
+    executeUpdate(changes, relation, table.getUpsert(relation.toSql(), ChangeRelation.NEW_KEY));
   }
 
   /**
    * Like {@link #writeTombstones}, but has no effect and returns false if a key has a tombstone.
    */
   public boolean tryAppendTombstones(List<Change> changes) throws SQLException {
-    ChangeRelation relation = createKeyRelation(changes).withStamp();
-    return OptimisticInsert.tryInsert(connection, table.getInsert(relation.toSql()), relation);
+    ChangeRelation relation = createKeyRelation(changes).withStamp().withNewKey();
+    return OptimisticInsert.tryInsert(
+        connection, table.getInsert(relation.toSql(), ChangeRelation.NEW_KEY), relation);
   }
 
   public void deleteTombstones(List<Change> changes) throws SQLException {

@@ -18,11 +18,11 @@ import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.ChangeKind;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
@@ -48,43 +48,31 @@ class TokenGateTest {
   }
 
   @Test
-  void editOfARevokedRowWaitsForNoActiveOffice() throws SQLException {
-    assertThat(
-            createGate(new ArrayList<>())
-                .findWaitCause(createHeadSegment(1, 3), VersionVector.EMPTY))
+  void editOfARevokedRowWaitsForNoBase() throws SQLException {
+    assertThat(createGate().findWaitCause(createHeadSegment(ChangeKind.EDIT), VersionVector.EMPTY))
         .isNull();
   }
 
   @Test
-  void revocationWaitsForItsBaseAlsoWhileItsRetirementIsBeingApplied() throws SQLException {
-    List<Office> storedOffices = new ArrayList<>();
-    TokenGate gate = createGate(storedOffices);
-    Segment retirement = createHeadSegment(1, HEAD_ID);
-    Segment revocation = createHeadSegment(2, 3);
-    assertThat(gate.findWaitCause(retirement, VersionVector.EMPTY)).isNull();
-    assertThat(gate.findWaitCause(revocation, VersionVector.EMPTY)).contains("hub-2");
-
-    storedOffices.add(new Office(3, "hub-2", HEAD_ID, null, true));
-    assertThat(gate.findWaitCause(revocation, retirement.getVersionVector())).contains("hub-2");
+  void revocationWaitsForItsBase() throws SQLException {
+    assertThat(
+            createGate()
+                .findWaitCause(createHeadSegment(ChangeKind.UNSPECIFIED), VersionVector.EMPTY))
+        .contains("hub-2");
   }
 
-  private static TokenGate createGate(List<Office> storedOffices) {
+  private static TokenGate createGate() {
     Topology topology = FakeReplication.createTree(OFFICE_COUNT - 1, 0);
-    return new TokenGate(null, () -> true, tableId -> false, () -> topology, () -> storedOffices);
+    return new TokenGate(null, () -> true, tableId -> false, () -> topology);
   }
 
   /** Returns a change of the head office with the stamp of a revocation. */
-  private static Segment createHeadSegment(long counter, int baseOfficeId) {
-    ChangeId id = new ChangeId((long) HEAD_ID << 48, counter);
+  private static Segment createHeadSegment(ChangeKind kind) {
+    ChangeId id = new ChangeId((long) HEAD_ID << 48, 1);
     Stamp stamp = new Stamp(id, 5, 0, HEAD_ID, Stamp.REVOCATION_EPOCH_STEP + 3);
     List<Change> changes =
         List.of(
-            new Change(
-                TableTokens.createKey(1),
-                1,
-                null,
-                stamp,
-                new ChangeId((long) baseOfficeId << 48, 9)));
+            new Change(TableTokens.createKey(1), 1, null, stamp, new ChangeId(3L << 48, 9), kind));
     return Segment.ofChanges(id.origin(), Segment.collectCounters(changes), changes);
   }
 
@@ -165,7 +153,7 @@ class TokenGateTest {
     }
 
     private ApplyScheduler startScheduler(Mark mark, long nowNanos) {
-      TokenGate gate = createGate(List.of());
+      TokenGate gate = createGate();
       ApplyScheduler scheduler = new ApplyScheduler(2, gate, nowNanos);
       log.keySet()
           .forEach(
