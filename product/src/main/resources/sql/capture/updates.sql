@@ -6,6 +6,7 @@ DECLARE
 BEGIN
   SELECT n.origin, n.counter, n.version, ${is_bulk} INTO base_origin, base_counter, base_version, is_bulk FROM ${rows} n LIMIT 1;
   ${token_guard}
+  ${log_stale_saves}
   IF NOT is_bulk THEN
     ${append_single}
     IF FOUND THEN

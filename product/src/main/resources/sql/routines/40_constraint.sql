@@ -54,15 +54,20 @@ WHERE row_index = -1 AND NOT EXISTS (
   SELECT FROM rowship.replaced_row o WHERE o.conflict_id = p.conflict_id AND o.resolver_origin < p.resolver_origin AND o.row_index = -1
   OFFSET 0);
 
+-- Returns the JSON of a log entry that replicates.
+CREATE OR REPLACE FUNCTION rowship.build_published_entry(
+  relation regclass, kind text, key_image bytea, row_key jsonb, losing_row jsonb, exact_values jsonb, shape_id int) RETURNS jsonb LANGUAGE sql STABLE
+RETURN jsonb_build_object('kind', kind, 'key', encode(key_image, 'hex'), 'losing_row', losing_row, 'exact_values', exact_values,
+  'shape_id', shape_id, 'key_values', ARRAY(SELECT row_key -> name FROM unnest(rowship.get_key_columns(relation)) name));
+
 -- Log entries as row -1 of rowship.replaced_row, which format 2 ignores. A migration can rename the key's columns.
 CREATE OR REPLACE VIEW rowship.unpublished_conflict AS
 SELECT e.conflict_id, rowship.get_origin() AS resolver_origin, -1 AS row_index, e.table_id, e.origin, NULL::bigint AS counter, e.edited_at,
   0 AS result_epoch, 0 AS result_version, now() AS result_edited_at, now() AS resolved_at, 'rowship' AS resolved_by, 'winner' AS keep, p.row_values
 FROM rowship.conflict_log e JOIN rowship.replicated_table t USING (table_id),
-  jsonb_build_object('kind', e.kind, 'key', encode(e.key, 'hex'), 'losing_row', e.losing_row, 'exact_values', e.exact_values,
-    'shape_id', (SELECT shape_id FROM rowship.conflict_entry WHERE conflict_id = e.conflict_id
-      UNION ALL SELECT shape_id FROM rowship.violation WHERE conflict_id = e.conflict_id LIMIT 1),
-    'key_values', ARRAY(SELECT e.row_key -> name FROM unnest(rowship.get_key_columns(t.relation)) name)) p (row_values)
+  rowship.build_published_entry(t.relation, e.kind, e.key, e.row_key, e.losing_row, e.exact_values,
+    (SELECT shape_id FROM rowship.conflict_entry WHERE conflict_id = e.conflict_id
+      UNION ALL SELECT shape_id FROM rowship.violation WHERE conflict_id = e.conflict_id LIMIT 1)) p (row_values)
 WHERE e.kind <> 'foreign_key_violation' AND octet_length(p.row_values::text) < ${max_image_bytes} - 2000
   AND NOT EXISTS (SELECT FROM rowship.replaced_row_log r WHERE r.conflict_id = e.conflict_id AND r.row_index = -1 OFFSET 0);
 

@@ -225,6 +225,10 @@ CREATE OR REPLACE FUNCTION rowship.find_warnings(tables regclass[]) RETURNS SETO
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT rowship.find_function_warnings(tables)
   UNION
+  SELECT format('the column %s.%I may be the counter of an optimistic lock, which two offices can raise to the same value, so a stale save '
+      'can pass after a conflict; lock by a timestamp or by all columns, or protect the table with tokens', relation, name)
+  FROM unnest(tables) relation, rowship.list_lock_counters(relation) name WHERE relation NOT IN (SELECT t.relation FROM rowship.replicated_table t)
+  UNION
   SELECT rowship.find_stamp_joins(tables)
   UNION
   SELECT format('the keys in %s exceed JavaScript''s safe integers (2^53) at each office with an ID above 3; '

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
 /** Conflicts of statements that applications commonly run. */
@@ -17,7 +18,7 @@ class ApplicationConflictIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}",
+              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}\nuser_group: {}\nparking: {}\nshipment: {}",
               """
               CREATE TABLE plain (id int, site int, note text, PRIMARY KEY (id, site));
               CREATE TABLE indexed (LIKE plain INCLUDING ALL, UNIQUE (id));
@@ -25,11 +26,15 @@ class ApplicationConflictIT {
               CREATE TABLE partitioned_low PARTITION OF partitioned FOR VALUES FROM (0) TO (3);
               CREATE TABLE partitioned_high PARTITION OF partitioned DEFAULT;
               CREATE TABLE label (name text, printed_at timestamptz, PRIMARY KEY (name, printed_at));
+              CREATE TABLE user_group (id bigserial PRIMARY KEY, user_id int, group_id int, note text, UNIQUE (user_id, group_id));
+              CREATE TABLE parking (plate text PRIMARY KEY, slot int UNIQUE);
+              CREATE TABLE shipment (id int PRIMARY KEY, revision int, saved_at timestamptz, status text, address text, ratio float8);
               """)
           .withSeed(
               """
               INSERT INTO plain SELECT generate_series(1, 6), 1;
               INSERT INTO indexed TABLE plain;
+              INSERT INTO shipment SELECT generate_series(1, 5), 0, now(), 'new', 'dock 0', 1;
               INSERT INTO partitioned TABLE plain;
               INSERT INTO label VALUES ('a', '2027-01-01 00:00+00'), ('b', '2027-01-01 00:00+00');
               """)
@@ -87,5 +92,91 @@ class ApplicationConflictIT {
     String conflictId = cluster.queryStrings("head", "SELECT conflict_id" + conflicts).get(0);
     assertThat(cluster.runCommand("conflict", "show", conflictId).assertSuccess().stdout())
         .containsPattern("\\(new key\\) +\\{\"name\": \"c\"");
+  }
+
+  @Test
+  void deletingALinkDeletesItsEvictedDuplicate() throws Exception {
+    String insert =
+        "INSERT INTO user_group (user_id, group_id, note) VALUES (1, 1, NULL), (2, 1, NULL), (3, 1, rowship.get_office_id()), (4, 1, NULL);";
+    editConcurrently(
+        cluster,
+        insert + "INSERT INTO parking VALUES ('LJ-1', 7)",
+        insert + "INSERT INTO parking VALUES ('MB-2', 7)");
+    String links = "SELECT concat_ws(' ', user_id, note) FROM user_group ORDER BY 1";
+
+    cluster.cutLink("depot");
+    cluster.execute("depot", "DELETE FROM user_group WHERE user_id <= 3; DELETE FROM parking");
+    cluster.execute(
+        "head",
+        "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE losing_row -> 'user_id' = '4'");
+    // The rows that differ in a value or in a natural key return.
+    cluster.waitUntilValue(
+        "depot",
+        "SELECT (SELECT string_agg(note, '') FROM user_group) || (SELECT plate FROM parking)",
+        "2LJ-1");
+    assertThat(cluster.queryStrings("depot", links)).containsExactly("3 2", "4");
+    cluster.healLink("depot");
+    cluster.waitUntilConverged();
+
+    assertEverywhere(cluster, links, "3 2", "4");
+    assertEverywhere(
+        cluster,
+        "SELECT concat_ws(' ', losing_row -> 'user_id', state, kept) FROM rowship.conflict WHERE table_name = 'user_group' ORDER BY 1",
+        "1 resolved winner",
+        "2 resolved winner",
+        "4 resolved loser");
+  }
+
+  /**
+   * The statements are those of an entity with a counter, a timestamp or all columns as its lock.
+   */
+  @Test
+  void staleSaveIsLoggedUnderACounterAndRefusedByTheRecipes() throws Exception {
+    String save =
+        "UPDATE shipment SET revision = revision + 1, saved_at = clock_timestamp(), status = '%s', address = '%s', ratio = %s WHERE ";
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot");
+    cluster.execute("depot", save.formatted("new", "dock 1", 1) + "true");
+    cluster.execute("head", save.formatted("cancelled", "dock 0", "0.1::float8 + 0.2") + "true");
+    String loadedAt = cluster.queryString("depot", "SELECT saved_at FROM shipment WHERE id = 4");
+    cluster.healLink("depot");
+    cluster.waitUntilConverged();
+
+    String staleSave = save.formatted("new", "dock 2", 1);
+    cluster.execute("depot", staleSave + "id = 1 AND revision = 1");
+    cluster.execute("depot", staleSave + "id IN (1, 2)");
+    cluster.execute(
+        "depot", save.formatted("cancelled", "dock 1", "ratio") + "id = 3 AND revision = 1");
+    cluster.execute("depot", staleSave + "id = 4 AND saved_at = '" + loadedAt + "'");
+    cluster.execute("depot", staleSave + "id = 5 AND status = 'new' AND address = 'dock 1'");
+    cluster.waitUntilConverged();
+
+    assertEverywhere(
+        cluster,
+        "SELECT status FROM shipment ORDER BY id",
+        "new",
+        "new",
+        "cancelled",
+        "cancelled",
+        "cancelled");
+    String overwritten =
+        " FROM rowship.conflict WHERE table_name = 'shipment' AND state = 'superseded' ORDER BY row_key";
+    assertEverywhere(
+        cluster,
+        "SELECT concat_ws(' ', row_key -> 'id', losing_office, losing_row ->> 'status')"
+            + overwritten,
+        "1 head cancelled",
+        "2 head cancelled");
+    cluster.execute("head", "SELECT rowship.resolve_conflict(conflict_id, 'loser')" + overwritten);
+    assertThat(cluster.queryStrings("head", "SELECT DISTINCT status || ratio FROM shipment"))
+        .containsExactly("cancelled0.30000000000000004");
+
+    cluster.execute(
+        "head", "CREATE TABLE invoice (id int PRIMARY KEY, lock_version int, api_version text)");
+    CommandResult check =
+        cluster.runCommand("table", "add", "invoice", "--dry-run").assertSuccess();
+    assertThat(check.stdout() + check.stderr())
+        .contains("invoice.lock_version may be the counter of an optimistic lock")
+        .doesNotContain("api_version");
   }
 }

@@ -75,7 +75,11 @@ final class CaptureSql {
             + captureUpdates("old_rows", "new_rows"));
     bodies.put(
         "delete",
-        takeMark + logReplacedRows() + captureDeletes(oldRows, restampRows(oldRows), null));
+        takeMark
+            + logReplacedRows()
+            + captureDeletes(oldRows, restampRows(oldRows), null)
+            + renderFragment(
+                "evicted_duplicates", selectRows("old_rows", getImageColumns()), Map.of()));
     if (isPartitioned) {
       String oldRow = selectRows(selectFields("OLD"), "");
       Map<String, String> variables = new HashMap<>();
@@ -178,6 +182,23 @@ final class CaptureSql {
     return renderFragment("replaced_rows", selectRows("old_rows", columns), Map.of());
   }
 
+  private String logStaleSaves(String oldSource) {
+    if (table.isInternal() || !tableVariables.containsKey("lock_counters")) {
+      return "";
+    }
+    String json = selectJson(schemaVersion.getColumns());
+    return renderFragment(
+        "stale_saves",
+        selectRows(
+            oldSource,
+            getImageColumns()
+                + ", %s AS row_json, %s AS text_row".formatted(json, selectTextForms())),
+        Map.of(
+            "saved_row", json,
+            "shape_id", String.valueOf(schemaVersion.id()),
+            "key_match", joinKeyColumns("r.%s = n.k%s", " AND ")));
+  }
+
   private String selectTextForms() {
     return schemaVersion.valueColumns().stream()
         .filter(column -> !column.isExactInJson())
@@ -210,6 +231,7 @@ final class CaptureSql {
     String keepsKey = " n WHERE n.local_counter = n.counter AND ";
     Map<String, String> variables = new HashMap<>();
     variables.put("token_guard", TokenSql.getWriteGuard(table, oldRows));
+    variables.put("log_stale_saves", logStaleSaves(oldSource));
     variables.put(
         "append_single",
         appendSingle(

@@ -142,6 +142,11 @@ public final class CaptureTriggers {
     variables.put("tombstones", tombstones.getName());
     variables.put("new_key_match", schemaVersion.getKeyMatch("NEW"));
     variables.put("old_compact_key", tombstones.getCompactKey("OLD"));
+    Sql.queryStrings(
+            connection,
+            "SELECT quote_literal(array_agg(name)) FROM rowship.list_lock_counters(?::regclass) name HAVING count(*) > 0",
+            table.name())
+        .forEach(names -> variables.put("lock_counters", names));
     variables.put("new_key", KindColumns.getNewKey(schemaVersion, "NEW"));
     variables.put("new_compact_key", tombstones.getCompactKey("NEW"));
     variables.put(

@@ -1,0 +1,20 @@
+# A deleted many-to-many link returned (F5)
+
+**Problem.** Two offices add the same link under different generated keys. One row is evicted. When a user removes the link, nothing collides with the evicted
+row any more, so it returns, and a removed group membership is back.
+
+| Option | Verdict |
+|---|---|
+| The head office resolves such evictions at once | A removal before that resolution arrives, or while the head office is offline, still returns the link. Equal rows can also be two increments ([D3](redundant-losers.md)), so the conflict must stay open |
+| The reinstater skips a row whose equal collider was deleted | It would need the deleted row's values at every office, also at one that gets the delete first. Offices would disagree |
+| The delete also deletes the evicted duplicates that its office has | Chosen. Both deletes replicate in one transaction, as ordinary changes that 0.3.0 applies too |
+
+This is an observed-remove set: a duplicate that the deleting office had not received survives, like any concurrent insert.
+
+The catalog cannot prove that a key has no meaning. Two cars with one parking slot also differ only in their keys, and the second must return. So the rule needs a
+generated or UUID key, or a unique constraint on several columns, which covers keys that an ORM draws itself. A wrong guess deletes a row that was an open conflict
+already, and every office logs it. Rows that differ in any value, such as a creation time, still return.
+
+**Cost.** Other tables pay for one constant condition in a `DELETE`. A table with such a key pays for one index probe, and one more for each row while it has evictions.
+
+**Test.** `ApplicationConflictIT.deletingALinkDeletesItsEvictedDuplicate`.
