@@ -17,7 +17,7 @@ gets one by `CLUSTER`. With its rows frozen, it can drop the policies in its own
 
 **A trap.** An index lookup follows a HOT chain only if each row's `xmin` equals its predecessor's `xmax`, and a frozen row reports another
 `xmin`. A script that rewrites a table and then updates it would lose those rows from the index. Such a table is clustered first.
-`RewriteGuardIT` checks that with `amcheck`.
+`RewriteGuardIT` checks that with `amcheck`, which reported a heap-only tuple without a parent when that step was removed.
 
 The planner checks stay, because an error is better than rows that are newer than the snapshot. They now cover rewritten local tables.
 So the goal of one mechanism instead of several guards was missed. Partitions now get the first copy's policies too.

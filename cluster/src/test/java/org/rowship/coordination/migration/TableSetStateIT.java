@@ -19,15 +19,17 @@ final class TableSetStateIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\ndepot: {id: 2, parent: head}",
-              "item: {}\nnote: {}\nmemo: {}\nrate: {}",
+              "item: {}\nnote: {}\nmemo: {}\nrate: {token: true}",
               """
               CREATE TABLE item (id int PRIMARY KEY);
-              CREATE TABLE note (site text DEFAULT 'a', id int, body text, PRIMARY KEY (site, id));
+              CREATE TABLE note (site text COLLATE "en-x-icu", id int, body text, day date DEFAULT now(), weight numeric DEFAULT 1.50, PRIMARY KEY (site, id));
               CREATE TABLE memo (id int PRIMARY KEY);
               CREATE TABLE rate (id int PRIMARY KEY);
               CREATE TABLE invoice (id int PRIMARY KEY);
               """)
-          .withSeed("INSERT INTO note (id, body) SELECT generate_series(1, 12000), 'seed'");
+          .withOtherPostgres("depot")
+          .withSeed(
+              "INSERT INTO note (site, id, body) SELECT (ARRAY['a', 'B', 'c'])[id % 3 + 1], id, 'seed' FROM generate_series(1, 12000) id");
 
   @Test
   void copiesTheUnchangedTablesToAnOfficeThatGetsASnapshot() throws Exception {

@@ -1,12 +1,16 @@
 package org.rowship.replication.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.testing.Standby;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -18,9 +22,10 @@ class DecodedTableIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-          "head: {id: 1}\ndepot: {id: 2, parent: head}",
-          "item: {}",
-          "CREATE TABLE item (id int PRIMARY KEY, amount int NOT NULL)");
+              "head: {id: 1}\ndepot: {id: 2, parent: head}",
+              "item: {}",
+              "CREATE TABLE item (id int PRIMARY KEY, amount int NOT NULL)")
+          .withOtherPostgres("depot");
 
   @Test
   void usesPlaceholdersWhileSlotExists() throws Exception {
@@ -78,6 +83,40 @@ class DecodedTableIT {
           .isNotEmpty()
           .allMatch(change -> change.contains("amount[integer]:70"));
       Sql.execute(admin, "SELECT pg_drop_replication_slot('feed')");
+      waitUntilPlaceholderNeed(admin, false);
+    }
+  }
+
+  @Test
+  void usesPlaceholdersWhileAStandbyHasALogicalSlot() throws Exception {
+    assumeTrue(cluster.queryLong("depot", "SHOW server_version_num") >= 160000);
+    try (Connection admin = cluster.connectAsAdmin("depot")) {
+      Sql.execute(admin, "SELECT pg_create_physical_replication_slot('standby', true)");
+      try (Standby standby = Standby.start(cluster, "depot");
+          Connection decoder = new Database(standby.server().getAdminUrl()).connectWithDefaults()) {
+        Sql.execute(decoder, "ALTER SYSTEM SET primary_slot_name = 'standby'");
+        Sql.execute(decoder, "SELECT pg_reload_conf()");
+        cluster.waitUntilValue(
+            "depot", "SELECT count(xmin) FROM pg_replication_slots WHERE slot_name = 'standby'", 1);
+        assertThat(Sql.queryStrings(admin, "SELECT rowship.find_decoded_tables()")).isEmpty();
+
+        FutureTask<Boolean> creation =
+            new FutureTask<>(
+                () ->
+                    Sql.queryBoolean(
+                        decoder,
+                        "SELECT lsn IS NOT NULL FROM pg_create_logical_replication_slot('audit', 'test_decoding')"));
+        new Thread(creation).start();
+        Waits.waitUntilAsserted(
+            () -> {
+              Sql.execute(admin, "SELECT pg_log_standby_snapshot()");
+              assertThat(creation).isDone();
+            });
+        assertThat(creation.get()).isTrue();
+        waitUntilPlaceholderNeed(admin, true);
+      }
+      Waits.waitUntilAsserted(
+          () -> Sql.execute(admin, "SELECT pg_drop_replication_slot('standby')"));
       waitUntilPlaceholderNeed(admin, false);
     }
   }
