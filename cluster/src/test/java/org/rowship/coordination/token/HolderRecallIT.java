@@ -52,6 +52,6 @@ class HolderRecallIT {
     cluster.execute("offline", "CALL rowship.acquire_token('rate', '{\"id\": 3}', '2 min')");
     cluster.kill("offline", ProcessKind.AGENT);
     assertThat(cluster.runCommand("office", "retire", "offline").assertSuccess().stderr())
-        .contains("offline does not answer, and holds the tokens of 1 rows");
+        .contains("offline does not answer, and holds tokens (rows: 1)");
   }
 }

@@ -87,7 +87,7 @@ final class RetireCommand extends ReportCommand {
           officeName);
     } else if (outcome == HolderRecall.Outcome.UNREACHABLE && tokenCount > 0) {
       System.err.printf(
-          "%s does not answer, and holds the tokens of %s rows. If its applications still run, they can write those rows beside the next holder.%n",
+          "%s does not answer, and holds tokens (rows: %s). If its applications still run, they can write those rows beside the next holder.%n",
           officeName, Units.formatCount(tokenCount));
       if (isInputATerminal() && !askForConfirmation()) {
         throw new IllegalStateException(

@@ -28,7 +28,9 @@ final class LocationReader {
         readHost(),
         readDirectory(directory),
         LocalState.readOrigin(connection),
-        directory.getDatabase().getAddress() + " " + Sql.queryString(connection, "SHOW port"),
+        "%s (server port %s)"
+            .formatted(
+                directory.getDatabase().getAddress(), Sql.queryString(connection, "SHOW port")),
         readDatabase(connection));
   }
 

@@ -93,6 +93,9 @@ final class LinkRegistry {
 
   void recordRevocations(Connection connection, Revocations revocations) {
     membership.recordRevocations(connection.getPeerKey(), revocations);
+    // A revoked peer must not get the messages that follow on this connection.
+    List.copyOf(linksByPeerId.values()).forEach(this::checkAdmission);
+    sendRevocations();
     if (!connection.isOpen() && !connection.hasSentHello()) {
       continueAttempt(connection);
     }
