@@ -34,6 +34,7 @@ def find_violations(history: History, seeded_item_keys: Collection[int], counter
         *conflicts.check_labels(history),
         *shared_labels.check_shared_labels(history),
         *conflicts.check_losing_offices(history),
+        *conflicts.check_repeated_conflicts(history),
         *conflicts.check_unproven_edits(history),
         *merges.check_parcels(history),
         *merges.check_tags(history),

@@ -150,9 +150,9 @@ def probe_counters(urls: dict[str, str], record_directory: Path) -> None:
 
 def read_contents(cursor: Cursor) -> Contents:
     cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-    conflict_sql = f"""SELECT table_name, (row_key ->> 'id')::bigint, kind, state, losing_office,
-        (losing_row ->> 'edit_id')::bigint FROM rowship.conflict WHERE NOT {IS_UNPROVEN}"""
-    unproven_sql = f"SELECT losing_office, date_part('epoch', losing_edited_at) FROM rowship.conflict WHERE {IS_UNPROVEN}"
+    conflict_sql = """SELECT table_name, (row_key ->> 'id')::bigint, kind, state, losing_office,
+        (losing_row ->> 'edit_id')::bigint, date_part('epoch', losing_edited_at), date_part('epoch', resolved_at)
+        FROM rowship.conflict"""
     entry_sql = "SELECT stream_id, count(*), sum(transaction_id) FROM entry GROUP BY 1"
     received_sql = "SELECT DISTINCT stream_id FROM entry WHERE _source <> _origin >> 48"
     cold_item_sql = f"SELECT count(*), coalesce(sum(id), 0)::bigint FROM item WHERE {IS_UNEDITED_COLD_ITEM}"
@@ -173,8 +173,8 @@ def read_contents(cursor: Cursor) -> Contents:
         cells=[(stream_id, int(checksum)) for stream_id, checksum in query_rows(cursor, QUERIES["toasted_cells"])],
         parcels=query_rows(cursor, parcel_sql),
         edited_tags=[row[0] for row in query_rows(cursor, tag_sql)],
-        unproven_edits=query_rows(cursor, unproven_sql),
-        conflicts=[Conflict(*row) for row in query_rows(cursor, conflict_sql)],
+        unproven_edits=[Conflict(*row) for row in query_rows(cursor, f"{conflict_sql} WHERE {IS_UNPROVEN}")],
+        conflicts=[Conflict(*row) for row in query_rows(cursor, f"{conflict_sql} WHERE NOT {IS_UNPROVEN}")],
     )
 
 

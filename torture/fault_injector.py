@@ -14,7 +14,7 @@ from .backends import SIGNALS, hold_commits, hold_row_locks, signal_backends
 from .backups import BACKUP_CLASSES
 from .connection import connect_cursor
 from .fault_events import FaultEvent
-from .fault_plan import PlannedFault
+from .fault_plan import MOVE_KINDS, PlannedFault
 from .local_cluster import CommandError, LocalCluster
 
 LOG = logging.getLogger(__name__)
@@ -44,6 +44,8 @@ def inject_faults(
 def inject_fault(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]:
     if fault.kind in ("restore", "wipe"):
         return replace_disk(cluster, fault)
+    if fault.kind == "expired_move":
+        return move_to_expired_log(cluster, fault)
     started_at = time.time()
     admin_url = cluster.get_admin_url(fault.office)
     is_injected = True
@@ -81,7 +83,7 @@ def interrupt_office(cluster: LocalCluster, fault: PlannedFault) -> None:
 def change_network(cluster: LocalCluster, fault: PlannedFault) -> bool:
     """Returns false if the command fails, as it does while the head office is down."""
     try:
-        if fault.kind == "move":
+        if fault.kind in MOVE_KINDS:
             cluster.run_command("office", "move", fault.office, "--parent", fault.option)
         else:
             script = cluster.run_directory / "migration.sql"
@@ -111,6 +113,29 @@ def expire_logs(cluster: LocalCluster, fault: PlannedFault) -> None:
     time.sleep(fault.duration_seconds)
     cluster.control_office(fault.office, "link", "heal")
     set_retention(cluster, offices, "DEFAULT")
+
+
+def move_to_expired_log(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]:
+    """The new parent has deleted the segments that the office has and those that it lacks, so they share no history sample.
+
+    The head office catches up first. Otherwise the new parent can send that snapshot to the office too, instead of building one.
+    """
+    office, new_parent = fault.office, fault.option
+    started_at = time.time()
+    cluster.control_office(new_parent, "link", "cut")
+    set_retention(cluster, [office, new_parent], "0")
+    time.sleep(fault.duration_seconds)
+    moved_at = time.time()
+    is_moved = change_network(cluster, fault)
+    cut_at = time.time()
+    events = [FaultEvent(office, "move", moved_at, cut_at)] if is_moved else []
+    cluster.control_office(office, "link", "cut")
+    cluster.control_office(new_parent, "link", "heal")
+    events.append(FaultEvent(new_parent, "log_expiry", started_at, time.time()))
+    time.sleep(fault.duration_seconds / 2)
+    cluster.control_office(office, "link", "heal")
+    set_retention(cluster, [office, new_parent], "DEFAULT")
+    return [*events, FaultEvent(office, "cut", cut_at, time.time())]
 
 
 def replace_disk(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]:

@@ -8,15 +8,17 @@ from dataclasses import dataclass, replace
 WEIGHTS = {
     "kill": 4, "pause": 2, "cut": 3, "one_way_cut": 2, "slow": 1, "restore": 2, "wipe": 1, "move": 1,
     "terminate_backend": 2, "kill_backend": 2, "held_commit": 1, "log_expiry": 3, "migration": 1, "row_lock": 3,
+    "expired_move": 2,
 }
 # A further default kind would change the plan of each seed.
-DEFAULT_KINDS = [kind for kind in WEIGHTS if kind != "row_lock"]
+DEFAULT_KINDS = [kind for kind in WEIGHTS if kind not in ("row_lock", "expired_move")]
+MOVE_KINDS = ("move", "expired_move")
 BACKUP_KINDS = ("file_copy", "base_backup", "dump", "new_timeline")
 MIGRATED_TABLES = ["entry", "item", "label", "counter", "plain_cell", "partitioned_cell", "parcel", "tag"]
 MIN_DURATION_SECONDS = 2
 MAX_DURATION_SECONDS = 20
 # A rebuild must fit into a held commit, and the agent deletes small amounts of its log only every 15 seconds.
-FIXED_DURATION_SECONDS = {"held_commit": 20, "log_expiry": 20, "move": 0, "migration": 0}
+FIXED_DURATION_SECONDS = {"held_commit": 20, "log_expiry": 20, "expired_move": 20, "move": 0, "migration": 0}
 CORRELATED_LOSS_PROBABILITY = 0.75
 
 
@@ -57,7 +59,7 @@ def plan_faults(
             option = generator.choice(list_options(kind, parents[office], hubs))
             duration = min(generator.uniform(MIN_DURATION_SECONDS, MAX_DURATION_SECONDS), duration_seconds - offset)
             duration = min(FIXED_DURATION_SECONDS.get(kind, duration), duration_seconds - offset)
-            if kind == "move":
+            if kind in MOVE_KINDS:
                 parents[office] = option
             drawn = [PlannedFault(offset, duration, office, kind, option)]
             idle_children = [child for child, parent in idle_parents.items() if parent == office]
@@ -95,7 +97,7 @@ def list_targets(kind: str, idle_parents: dict[str, str | None]) -> list[str]:
 def can_inject(kind: str, parent: str | None) -> bool:
     if kind == "migration":
         return parent is None
-    if kind == "move":
+    if kind in MOVE_KINDS:
         return parent not in (None, "head")
     return parent is not None or kind not in ("cut", "one_way_cut", "slow", "log_expiry")
 
@@ -107,7 +109,7 @@ def list_options(kind: str, parent: str | None, hubs: list[str]) -> list[str]:
         return MIGRATED_TABLES
     if kind == "one_way_cut":
         return ["up", "down"]
-    if kind == "move":
+    if kind in MOVE_KINDS:
         return [hub for hub in hubs if hub != parent]
     if kind in ("restore", "wipe") and parent:
         return ["connected", "cut"]

@@ -1,6 +1,6 @@
 """The record of a run: what clients sent and got back, and the final contents of the offices.
 
-All times are Unix times on the client host. Only unproven_edits uses an office's clock.
+All times are Unix times on the client host. Only a Conflict's times use an office's clock.
 """
 
 import json
@@ -120,7 +120,7 @@ class Snapshot(NamedTuple):
 
 
 class Conflict(NamedTuple):
-    """edit_id is None for a delete."""
+    """edit_id is None for a delete, and for a table without that column. office and edited_at are the loser's."""
 
     table: str
     key: int | None
@@ -128,6 +128,8 @@ class Conflict(NamedTuple):
     state: str
     office: str
     edit_id: int | None
+    edited_at: float = 0.0
+    resolved_at: float | None = None
 
 
 class Contents(NamedTuple):
@@ -145,7 +147,7 @@ class Contents(NamedTuple):
     cells: list[tuple[int, int]]  # stream ID, checksum
     parcels: list[tuple[int, list[int], int, int]]  # key, edit IDs, total, movement count
     edited_tags: list[int]  # inserted and deleted keys
-    unproven_edits: list[tuple[str, float]]  # office and edit time of each conflict that a restored office published
+    unproven_edits: list[Conflict]  # the conflicts that a restored office published
     conflicts: list[Conflict]  # all others
 
 
@@ -217,7 +219,7 @@ def read_record(record_directory: Path, fault_file: Path, log_directory: Path) -
     record.settlement = Settlement(*results["settlement"])
     record.cold_item_count = results["cold_item_count"]
     for office, values in results["contents"].items():
-        values[-1] = [Conflict(*conflict) for conflict in values[-1]]
+        values[-2:] = [[Conflict(*conflict) for conflict in conflicts] for conflicts in values[-2:]]
         record.contents[office] = Contents(*values)
     for fault in record.faults:
         if fault.office not in record.settlement.digests:

@@ -139,11 +139,29 @@ def check_losing_offices(history: History) -> Iterator[Violation]:
                 )
 
 
+def check_repeated_conflicts(history: History) -> Iterator[Violation]:
+    """A published copy of an edit has a new conflict ID, so only the edit's ID, or else its time, identifies it.
+
+    An evicted row that then loses to a concurrent edit of its key has two conflicts, of which the eviction is superseded.
+    The record has no key for a row with a composite key, but check_items allows such a row only an unproven edit.
+    """
+    for office, contents in history.record.contents.items():
+        entries: dict[tuple, list[Conflict]] = defaultdict(list)
+        for conflict in contents.conflicts + contents.unproven_edits:
+            if conflict.key is not None:
+                edit = (conflict.office, conflict.edited_at) if conflict.edit_id is None else conflict.edit_id
+                is_past_eviction = (conflict.kind, conflict.state) == ("unique_violation", "superseded")
+                entries[conflict.table, conflict.key, edit, is_past_eviction].append(conflict)
+        for conflicts in entries.values():
+            if len(conflicts) > 1:
+                yield Violation("no_repeated_conflict", f"{office} logs one edit {len(conflicts)} times: {conflicts}")
+
+
 def check_unproven_edits(history: History) -> Iterator[Violation]:
     """Only the last edits in a backup may be unproven. An entry is never overwritten, so it proves all edits before it."""
     edit_times: dict[FaultEvent, list[float]] = defaultdict(list)
     restores = [fault for fault in history.record.faults if fault.kind == "restore"]
-    for office, time in {tuple(edit) for contents in history.record.contents.values() for edit in contents.unproven_edits}:
+    for office, time in {(edit.office, edit.edited_at) for contents in history.record.contents.values() for edit in contents.unproven_edits}:
         for restore in restores:
             if restore.office == office and restore.backup_time - MAX_TRANSACTION_SECONDS < time < restore.started_at:
                 edit_times[restore].append(time)

@@ -1,7 +1,6 @@
 """Each error of a client is a documented result of its request, or follows from a fault. No agent exits by itself."""
 
 import math
-import re
 from collections.abc import Collection, Iterator
 
 from ..record import TOKEN_TIMEOUT_CODE, QueryError, TokenRequest, Transaction
@@ -64,19 +63,10 @@ def list_rebuild_intervals(history: History, office: str) -> list[tuple[float, f
     return intervals
 
 
-def needs_upgrade(history: History, operation: Operation) -> bool:
-    """Release 0.1.0 lacks two routines. An office can hear of another's upgrade at any later time."""
-    if operation.office not in history.upgraded_at or not operation.message:
-        return False
-    if operation.error == "42883" and re.search(r"rowship\.(wait_until_reached|acquire_table_tokens)\(", operation.message):
-        return get_start_time(operation) < history.upgraded_at[operation.office]
-    return "need this release of Rowship at all offices" in operation.message
-
-
 def is_copy_under_guard(history: History, operation: Operation) -> bool:
     """After a first copy in place, a later transaction removes the row security policy, which prevents COPY FROM."""
     contents = history.record.contents.get(operation.office)
-    merges_in_place = operation.office in history.upgraded_at or (contents is not None and contents.audit is not None)
+    merges_in_place = contents is not None and contents.audit is not None
     return merges_in_place and operation.error == "0A000" and "COPY FROM" in (operation.message or "")
 
 
@@ -96,7 +86,6 @@ def check_errors(history: History) -> Iterator[Violation]:
             is_documented_result(operation)
             or is_caused_by_fault(history, operation)
             or is_caused_by_rebuild(history, operation, rebuilds[operation.office])
-            or needs_upgrade(history, operation)
         ):
             yield Violation(
                 "no_client_error",

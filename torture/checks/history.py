@@ -43,7 +43,6 @@ class History:
         for fault in record.faults:
             if fault.destroys_disk():
                 self.disk_losses[fault.office].append(fault)
-        self.upgraded_at = {fault.office: fault.ended_at for fault in record.faults if fault.kind == "upgrade"}
         self.snapshots: list[Snapshot] = sorted(record.snapshots, key=lambda snapshot: snapshot.finished_at)
 
     def has_survived(self, transaction: Transaction) -> bool:

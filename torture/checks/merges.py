@@ -40,9 +40,12 @@ def check_tags(history: History) -> Iterator[Violation]:
 
 
 def check_resolutions(history: History) -> Iterator[Violation]:
-    """Deleted tags have negative keys, and inserted tags the others."""
+    """Deleted tags have negative keys, and inserted tags the others. A head office with release 0.3.0 resolves equal inserts."""
+    upgrade_times = [fault.ended_at for fault in history.record.faults if (fault.office, fault.kind) == ("head", "upgrade")]
     for office, contents in history.record.contents.items():
         for conflict in contents.conflicts:
             is_equal_insert = conflict.table == "tag" and conflict.key >= 0
+            if is_equal_insert and conflict.resolved_at and any(conflict.resolved_at < time for time in upgrade_times):
+                continue
             if conflict.table in ("parcel", "tag") and (conflict.state == "open") != is_equal_insert:
                 yield Violation("merged", f"{office} logs {conflict}, expected {'an' if is_equal_insert else 'no'} open conflict")

@@ -43,8 +43,6 @@ def check_scans(history: History, seeded_item_keys: Collection[int]) -> Iterator
     for writes in item_writes.values():
         writes.sort(key=lambda write: -write.edit.version)
     counter_writes = {write.edit.edit_id: write for write in history.iterate_writes("counter") if write.has_survived}
-    # Release 0.1.0 applies a grant before the last holder's transaction.
-    upgraded_at = max(history.upgraded_at.values(), default=0.0)
     for snapshot, sequences in history.iterate_snapshots():
         if not (scan := snapshot.scan):
             continue
@@ -62,7 +60,7 @@ def check_scans(history: History, seeded_item_keys: Collection[int]) -> Iterator
                 yield Violation("consistent_read", f"{prefix} has edit {edit_id} of item {key}, expected one of {expected_ids}")
         for key, edit_id in scan.counters:
             write = counter_writes.get(edit_id)
-            if write and write.transaction.commit_sent_at > upgraded_at and not is_visible(write, sequences):
+            if write and not is_visible(write, sequences):
                 yield Violation("token_order", f"{prefix} has counter {key} without {describe_transaction(write.transaction)}")
 
 

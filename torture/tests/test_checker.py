@@ -4,6 +4,8 @@ from ..fault_events import FaultEvent
 from ..record import Conflict, Edit, Snapshot, TokenHold
 from .record_case import RecordTestCase, create_record, create_transaction
 
+UNPROVEN_EDIT = Conflict("stream", 2, "concurrent_edit", "open", "a", None, 2.9)
+
 
 class CheckerTest(RecordTestCase):
     def test_accepts_correct_record(self) -> None:
@@ -191,9 +193,34 @@ class CheckerTest(RecordTestCase):
         self.assert_violated("token_hold")
 
     def test_accepts_only_last_edits_of_backup_as_unproven(self) -> None:
-        self.replace_contents(unproven_edits=[("a", 2.9)])
+        self.replace_contents(unproven_edits=[UNPROVEN_EDIT])
         self.assert_violated("no_false_conflict")
         self.record.faults = [FaultEvent("a", "restore", 10, 11, backup_time=2.5)]
         self.assert_violated()
-        self.replace_contents(unproven_edits=[("a", 0.9), ("a", 2.9)])
+        self.replace_contents(unproven_edits=[UNPROVEN_EDIT._replace(key=12, edited_at=0.9), UNPROVEN_EDIT])
         self.assert_violated("no_false_conflict")
+
+    def test_catches_unproven_edit_after_move_with_expired_log(self) -> None:
+        self.record.faults = [FaultEvent("a", "log_expiry", 2, 10), FaultEvent("b", "move", 9, 10)]
+        self.replace_contents("b", unproven_edits=[UNPROVEN_EDIT])
+        self.assert_violated("no_false_conflict")
+
+    def test_catches_repeated_conflict(self) -> None:
+        for index in range(len(self.record.contents["b"].conflicts)):
+            with self.subTest(index):
+                self.record = create_record()
+                conflicts = self.record.contents["b"].conflicts
+                conflicts.append(conflicts[index])
+                self.assert_violated("no_repeated_conflict")
+
+    def test_catches_loser_that_restored_office_publishes_again(self) -> None:
+        self.record.faults = [FaultEvent("b", "restore", 10, 11, backup_time=2)]
+        self.replace_contents("a", unproven_edits=[self.record.contents["a"].conflicts[0]._replace(edited_at=1.05)])
+        self.assert_violated("no_repeated_conflict")
+
+    def test_identifies_edit_without_id_by_its_time(self) -> None:
+        self.record.faults = [FaultEvent("a", "restore", 10, 11, backup_time=2.5)]
+        self.replace_contents(unproven_edits=[UNPROVEN_EDIT, UNPROVEN_EDIT._replace(edited_at=2.95)])
+        self.assert_violated()
+        self.replace_contents(unproven_edits=[UNPROVEN_EDIT, UNPROVEN_EDIT])
+        self.assert_violated("no_repeated_conflict")

@@ -1,3 +1,4 @@
+from ..fault_events import FaultEvent
 from ..record import Conflict, Edit
 from .record_case import RecordTestCase
 
@@ -21,8 +22,12 @@ class MergesTest(RecordTestCase):
         loser = Conflict("tag", 0, "concurrent_edit", "open", "b", None)
         self.add_conflict(loser)
         self.assert_violated()
-        self.record.contents["a"].conflicts[-1] = loser._replace(state="resolved")
+        self.record.contents["a"].conflicts[-1] = loser._replace(state="resolved", resolved_at=12)
         self.assert_violated("merged")
+        for office, upgraded_at, promises in (("head", 13, []), ("head", 11, ["merged"]), ("a", 13, ["merged"])):
+            with self.subTest(office=office, upgraded_at=upgraded_at):
+                self.record.faults = [FaultEvent(office, "upgrade", 10, upgraded_at)]
+                self.assert_violated(*promises)
 
     def test_accepts_resolved_delete_only_beside_another_delete(self) -> None:
         self.record.transactions[3].edits[0] = Edit("item", "delete", 0, 31, 0, 2)

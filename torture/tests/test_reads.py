@@ -32,6 +32,8 @@ class ReadsTest(RecordTestCase):
     def test_catches_protected_row_without_its_transaction(self) -> None:
         self.replace_scan(counters=[(0, 21)])
         self.assert_violated("token_order")
+        self.record.faults = [FaultEvent("a", "upgrade", 10, 11)]
+        self.assert_violated("token_order")
 
     def test_catches_wrong_final_cells(self) -> None:
         self.replace_contents("b", cells=[(1, 70)])
@@ -73,16 +75,21 @@ class ReadsTest(RecordTestCase):
         self.record.faults.append(FaultEvent("a", "restore", 13.5, 13.6, backup_time=12))
         self.assert_violated()
 
-    def test_accepts_only_new_routines_as_missing_before_upgrade(self) -> None:
+    def test_catches_errors_during_rolling_upgrade(self) -> None:
         self.record.faults = [FaultEvent("a", "upgrade", 10, 11)]
-        for sent_at, name, is_valid in ((9, "wait_until_reached", True), (12, "wait_until_reached", False), (9, "internal", False)):
-            with self.subTest(sent_at=sent_at, name=name):
-                self.record.query_errors = [QueryError("a", sent_at, 13, "42883", f"function rowship.{name}() does not exist")]
-                self.assert_violated(*([] if is_valid else ["no_client_error"]))
+        for code, message in (
+            ("42883", "function rowship.wait_until_reached() does not exist"),
+            ("55000", "table tokens need this release of Rowship at all offices"),
+        ):
+            with self.subTest(message):
+                self.record.query_errors = [QueryError("a", 9, 13, code, message)]
+                self.assert_violated("no_client_error")
 
     def test_accepts_refused_copy_only_after_rebuild_in_place(self) -> None:
         self.record.faults = [FaultEvent("a", "wipe", 10, 11)]
         self.record.query_errors = [QueryError("a", 12, 13, "0A000", "COPY FROM not supported with row-level security")]
         self.assert_violated()
         self.replace_contents(audit=None)
+        self.assert_violated("no_client_error")
+        self.record.faults.append(FaultEvent("a", "upgrade", 20, 21))
         self.assert_violated("no_client_error")

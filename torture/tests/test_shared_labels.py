@@ -18,6 +18,16 @@ class SharedLabelsTest(RecordTestCase):
         self.add_conflict(Conflict("label", -1, "concurrent_edit", "open", "a", 23))
         self.assert_violated()
 
+    def test_accepts_only_one_superseded_eviction_beside_loser(self) -> None:
+        self.add_conflict(Conflict("label", -1, "concurrent_edit", "open", "a", 23))
+        eviction = Conflict("label", -1, "unique_violation", "superseded", "a", 23)
+        self.add_conflict(eviction)
+        self.assert_violated()
+        for state, promises in (("superseded", []), ("open", ["no_false_conflict"])):
+            with self.subTest(state):
+                self.record.contents["a"].conflicts[4:] = [eviction._replace(state=state)]
+                self.assert_violated("no_repeated_conflict", *promises)
+
     def test_requires_superseded_row_at_each_office(self) -> None:
         for office, promises in (("a", ["conflict_logged"]), ("b", [])):
             self.record.contents[office].conflicts.append(Conflict("label", -1, "unique_violation", "superseded", "a", 23))
