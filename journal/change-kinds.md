@@ -39,6 +39,9 @@ a hub delivers after the revocation. If the row was edited since, that conflict 
 
 The gate read the retired offices to classify the head office's changes. While the head office or a joining relay runs 0.3.0, its edits of a revoked row now wait for their bases.
 
+**Cost.** Within the noise of a busy machine, best of 4 loops: a single delete takes 42 µs before and after, a single key change 240 µs, and a bulk key change 65 µs a row.
+Key changes of partitioned tables make two more upserts each, which were not measured.
+
 **Not done.** A resolution does not delete the other side's new row. Keeping the winner has never changed a visible row, and bulk resolutions rely on that.
 
 **Tests.** `ApplicationConflictIT.divergingKeyChangesStayOpen` and `snapshotKeepsTheNewKeys`, `TokenGateTest`, `TokenRecoveryIT.retirementReturnsRowsTombstonesAndHomeKeys`, and

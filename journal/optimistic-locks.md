@@ -28,6 +28,7 @@ a conflict was rejected: it would double the log of an application that simply k
 open loser, which is the causal truth, but the trigger would have to maintain the heads beside the applier.
 
 **Cost.** Only tables with such a column pay: one index probe for an update of a row that another office wrote last, or for a bulk update, and one for each such row
-while the table has losers.
+while the table has losers. Beside 1,000 losers, such a single update rose from 37 to 48 µs, and a bulk update from 13.5 to 14.1 µs a row (best of 4 loops, two runs, on a busy
+machine). A first version tested only whether the table had any loser, and then started the large statement for each row: 71 µs.
 
 **Test.** `ApplicationConflictIT.staleSaveIsLoggedUnderACounterAndRefusedByTheRecipes`.

@@ -1,10 +1,18 @@
 -- See routines/58_stale_save.sql. A winner that this office saved has never stood in place of its loser here.
-IF is_bulk OR base_origin >> 48 <> ${office_id} THEN
-  IF EXISTS (SELECT FROM rowship.conflict_entry e WHERE e.table_id = ${table_id} AND e.is_head)
-      AND coalesce(current_setting('rowship.resolving_conflict', true), '') = '' AND NOT rowship.is_merging() THEN
+-- The small statements keep the large one from starting for a row without a loser.
+DECLARE
+  may_have_loser boolean;
+BEGIN
+  IF is_bulk THEN
+    may_have_loser := EXISTS (SELECT FROM rowship.conflict_entry e WHERE e.table_id = ${table_id} AND e.is_head);
+  ELSIF base_origin >> 48 <> ${office_id} THEN
+    SELECT true INTO may_have_loser FROM rowship.conflict_entry e
+    WHERE e.table_id = ${table_id} AND e.key = (SELECT n.key FROM ${rows} n) AND e.is_head;
+  END IF;
+  IF may_have_loser AND coalesce(current_setting('rowship.resolving_conflict', true), '') = '' AND NOT rowship.is_merging() THEN
     PERFORM rowship.publish_overwritten_row(${relation}, ${table_id}, ${shape_id}, n.key, n.origin, n.counter, n.edited_at, n.row_json, n.text_row)
     FROM ${rows} n WHERE n.origin >> 48 <> ${office_id} AND EXISTS (
       SELECT FROM rowship.conflict_entry e WHERE e.table_id = ${table_id} AND e.key = n.key AND e.is_head AND e.is_reported
         AND (SELECT rowship.is_stale_save(e.losing_row::jsonb, n.row_json, ${saved_row}, ${lock_counters}) FROM ${table} r WHERE ${key_match}) OFFSET 0);
   END IF;
-END IF;
+END;

@@ -120,7 +120,7 @@ public final class BaseGate implements SegmentGate {
           block ->
               block.stream()
                   // A token transfer has a gate of its own.
-                  .filter(change -> change.hasForeignBase() && !change.stamp().mayBeTransfer())
+                  .filter(change -> change.hasForeignBase() && !change.mayBeTransfer())
                   .filter(change -> catalog.observesEachChange(change.key().tableId()))
                   .map(Change::base)
                   .filter(isAwaited)
