@@ -26,6 +26,7 @@ and keeping each deleted row's version in a setting would be quadratic.
 ## lastval (D10)
 
 The triggers restored it only for privileged roles, through a function with a `SET` clause and an exception for each row, which cost 12 µs. The code is now inlined, and raises no exception for an ordinary key.
+A bulk update rose from 10.3 to 12.8 µs a row, and a bulk insert from 12.8 to 15.0 (the backend's CPU time, best of three alternating runs on a loaded host).
 A second `setval` with `is_called = false` hides the value from other sessions, and leaves the session's own.
 
 **Tests.** `SetupWarningsIT` and `CaptureSessionIT`.

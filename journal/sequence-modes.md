@@ -29,6 +29,9 @@ n lost and m new keys overlap with a probability of (n + m) / 2^24, or / 2^18 fr
 **W104.** Set-up now records 0 for an unused sequence, so a missing record means an unknown history. Such a sequence continues in the office's range after `uninstall`.
 The upgrade adds the zeros in a database that format 3 has installed.
 
+**Cost.** A bulk insert with a `bigserial` key takes 16.7 µs a row instead of 12.9, of which about 2 restore `lastval()`. With 32-bit keys it takes 87. These are the backend's CPU times,
+the best of three alternating runs on a loaded host. Finding the modes of 600 tables takes 0.3 s.
+
 **What remains.** The catalog cannot show that an application draws replicated keys from a local table's sequence. After `setval(sequence, 1, false)`, a `default-only` sequence
 answers one `nextval`.
 

@@ -116,7 +116,9 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
       CASE WHEN holds_range THEN ' for a range of 64-bit values at each office' ELSE ' once each column that it feeds holds 19 digits' END,
       rowship.format_declaration(sequence, 'local')),
     CASE WHEN holds_range THEN format(E'-- Write "local" instead if the offices may give equal values.\n%s;', rowship.format_declaration(sequence, 'ranged')) END
-  FROM (SELECT sequence, string_agg(target, ', ' ORDER BY target), bool_or(is_bound), CASE WHEN bool_or(is_bound) THEN bool_and(holds_range) ELSE bool_or(holds_range) END
+  FROM (SELECT sequence, array_to_string((array_agg(target ORDER BY relation IN (SELECT relation FROM rowship.replicated_table), target))[:5], ', ')
+        || CASE WHEN count(*) > 5 THEN format(' and %s more', count(*) - 5) ELSE '' END,
+      bool_or(is_bound), CASE WHEN bool_or(is_bound) THEN bool_and(holds_range) ELSE bool_or(holds_range) END
     FROM use WHERE mode IS NULL AND (is_bound OR NOT is_bound_only) GROUP BY sequence) undeclared (sequence, targets, is_bound, holds_range)
   UNION ALL
   SELECT format('the sequence %s is %s, so nextval fails, but it must feed %s; run %s', sequence, mode, target, rowship.format_declaration(sequence, 'ranged')), NULL
@@ -238,8 +240,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WHERE source IS NULL AND typcategory = 'N' AND relation = ANY (tables) AND relation NOT IN (SELECT relation FROM rowship.replicated_table) HAVING count(*) > 0
   UNION
   SELECT format('an UPDATE that assigns %s waits for open inserts of the row''s children and can deadlock with them, also if the value is unchanged; '
-    'assign only changed columns, or give its unique index the predicate IS NOT NULL', key_column)
-  FROM rowship.find_key_lock_columns(tables) key_column
+    'assign only changed columns, or give its unique index the predicate IS NOT NULL', string_agg(key_column, ' or ' ORDER BY key_column))
+  FROM rowship.find_key_lock_columns(tables) key_column HAVING count(*) > 0
   UNION
   SELECT format('the sequence %s has the name that Hibernate uses for %s, so each office gets its own range of 64-bit values; if it feeds no replicated key, run %s',
     sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name), rowship.format_declaration(sequence, 'local'))

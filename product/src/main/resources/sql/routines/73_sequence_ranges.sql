@@ -102,7 +102,8 @@ RETURN key >> 48 = rowship.get_range_start() >> 48
 CREATE OR REPLACE FUNCTION rowship.is_stale_key(key bigint, key_table regclass, key_column name) RETURNS boolean
 LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-  stale_sequences regclass[];
+  stale_sequences oid[];
+  cache_name text;
 BEGIN
   IF NOT rowship.may_be_stale_key(key) THEN
     RETURN false;
@@ -113,8 +114,13 @@ BEGIN
   IF stale_sequences = '{}' OR rowship.get_boolean_setting('rowship.accept_stale_keys') THEN
     RETURN false;
   END IF;
-  RETURN EXISTS (SELECT FROM rowship.get_sequence_uses(rowship.list_root_tables())
-    WHERE sequence = ANY (stale_sequences) AND relation = key_table AND coalesce(column_name, key_column) = key_column);
+  -- The query takes milliseconds, so the transaction keeps its result.
+  cache_name := 'rowship.key_sequences_' || md5(key_table::oid || ' ' || key_column);
+  IF coalesce(current_setting(cache_name, true), '') = '' THEN
+    PERFORM set_config(cache_name, ARRAY(SELECT sequence::oid FROM rowship.get_sequence_uses(rowship.list_root_tables())
+      WHERE relation = key_table AND coalesce(column_name, key_column) = key_column)::text, true);
+  END IF;
+  RETURN stale_sequences && current_setting(cache_name)::oid[];
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.may_have_stale_suffix(key text) RETURNS boolean LANGUAGE sql

@@ -7,8 +7,7 @@ RETURN ARRAY(WITH RECURSIVE member (id) AS (
   SELECT id::regclass FROM member);
 
 CREATE OR REPLACE FUNCTION rowship.list_user_tables() RETURNS regclass[] LANGUAGE sql STABLE
-RETURN rowship.add_partitions(ARRAY(SELECT t.relation FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation
-  WHERE c.relnamespace <> 'rowship'::regnamespace));
+RETURN rowship.add_partitions(rowship.list_root_tables());
 
 -- The tables' owners already run code as the agent's role, and the administrators can become them.
 CREATE OR REPLACE FUNCTION rowship.list_trusted_roles(added_tables regclass[] DEFAULT '{}') RETURNS oid[]

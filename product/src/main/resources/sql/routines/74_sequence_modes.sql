@@ -41,15 +41,16 @@ BEGIN
   END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION rowship.has_narrow_keys(tables regclass[]) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM rowship.get_global_key_columns(tables) JOIN pg_attribute ON attrelid = relation AND attname = column_name
+  WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype));
+
 -- Returns the sequences whose options must change for the tables, and those that have another office's range.
 -- One that feeds a column that is too narrow, as an earlier format permitted, stays as it is.
 CREATE OR REPLACE FUNCTION rowship.find_pending_modes(tables regclass[]) RETURNS TABLE (sequence regclass, mode text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   WITH use AS MATERIALIZED (
     SELECT sequence, mode, array_agg(relation) FILTER (WHERE is_bound) AS relations FROM rowship.get_sequence_uses(tables) GROUP BY 1, 2),
-  narrow AS MATERIALIZED (
-    SELECT FROM rowship.get_global_key_columns(tables) JOIN pg_attribute ON attrelid = relation AND attname = column_name
-    WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)),
   target AS MATERIALIZED (
     SELECT sequence, seqmin, relations, rowship.get_current_mode(sequence) AS current_mode, CASE
       WHEN use.mode = 'ranged' OR use.mode <> 'local' AND relations IS NOT NULL THEN use.mode
@@ -61,9 +62,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   WHERE mode IS NOT NULL AND (mode IS DISTINCT FROM current_mode
       -- A sequence from a schema dump gives its first value whatever its increment.
       OR CASE WHEN mode = 'ranged' THEN seqmin <> rowship.get_range_start() ELSE pg_sequence_last_value(sequence) IS NULL END)
-    AND (current_mode = 'ranged' OR NOT EXISTS (TABLE narrow) OR NOT EXISTS (
-      SELECT FROM rowship.get_global_key_columns(relations) JOIN pg_attribute ON attrelid = relation AND attname = column_name
-      WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)));
+    AND (current_mode = 'ranged' OR NOT (SELECT rowship.has_narrow_keys(tables)) OR NOT rowship.has_narrow_keys(relations));
 $$;
 
 CREATE OR REPLACE FUNCTION rowship.assign_sequence_modes(tables regclass[]) RETURNS void

@@ -1,6 +1,7 @@
 package org.rowship.app.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -88,6 +89,9 @@ final class DjangoIT {
         assert Permission.objects.filter(codename='add_visit').count() == 1
         """;
     runAtEachOffice(project, visit.formatted(1));
+    assumeFalse(
+        project.runCommand("head", "--version").stdout().matches("(?s)(3|4\\.0)\\..*"),
+        "before 4.1, Django widens a key with a statement that reads rows; set DJANGO_PATH");
     migrateModels(
         project,
         DOCK.replace("IntegerField", "BigIntegerField").replace("AutoField", "BigAutoField")

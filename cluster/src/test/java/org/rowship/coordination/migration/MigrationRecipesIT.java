@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
-import org.rowship.testing.CommandResult;
+import org.rowship.testing.DjangoProject;
 import org.rowship.testing.TestCluster;
 
 /** The recipes in docs/schema-changes.md. */
@@ -134,12 +133,12 @@ final class MigrationRecipesIT {
 
   @Test
   void djangoKeepsItsHistory() throws Exception {
-    createDjangoProject();
+    DjangoProject django = new DjangoProject(cluster, project, "");
     writeDjangoMigration(
         1,
         "CreateModel('Dock', [('id', BigAutoField(primary_key=True)), ('name', CharField(max_length=5))])");
     for (String office : cluster.getOfficeNames()) {
-      runDjango(office, "migrate").assertSuccess();
+      django.runCommand(office, "migrate").assertSuccess();
     }
     replicateHistory("django_migrations", "yard_dock");
     writeDjangoMigration(
@@ -157,13 +156,13 @@ final class MigrationRecipesIT {
     writeDjangoMigration(
         6,
         "AlterField('Dock', 'zone', TextField(default='${a} 5%')), AddField('Dock', 'neighbors', ManyToManyField('yard.Dock'))");
-    assertThat(runDjango("depot", "migrate", "--check").exitCode()).isNotZero();
+    assertThat(django.runCommand("depot", "migrate", "--check").exitCode()).isNotZero();
 
-    runDjango("head", "rowship_migrate").assertFailure("pass --allow-constraints");
-    runDjango("head", "rowship_migrate", "--allow-constraints").assertSuccess();
+    django.runCommand("head", "rowship_migrate").assertFailure("pass --allow-constraints");
+    django.runCommand("head", "rowship_migrate", "--allow-constraints").assertSuccess();
     // The state after an interruption between the schema change and its history row.
     cluster.execute("head", "DELETE FROM django_migrations WHERE name = '0006'");
-    runDjango("head", "rowship_migrate").assertSuccess();
+    django.runCommand("head", "rowship_migrate").assertSuccess();
 
     cluster.waitUntilConverged();
     cluster.execute(
@@ -172,7 +171,7 @@ final class MigrationRecipesIT {
     cluster.waitUntilConverged();
     assertThat(cluster.queryLong("head", "SELECT count(*) FROM yard_dock_neighbors")).isOne();
     for (String office : cluster.getOfficeNames()) {
-      runDjango(office, "migrate", "--check").assertSuccess();
+      django.runCommand(office, "migrate", "--check").assertSuccess();
       assertThat(cluster.queryLong(office, "SELECT count(*) FROM django_migrations")).isEqualTo(6);
       assertThat(cluster.queryString(office, "SELECT label || width || zone FROM yard_dock"))
           .isEqualTo("north dock3${a} 5%");
@@ -196,28 +195,6 @@ final class MigrationRecipesIT {
         .locations("filesystem:" + project);
   }
 
-  private void createDjangoProject() throws IOException {
-    writeFile(
-        "settings.py",
-        """
-        import os, urllib.parse
-        url = urllib.parse.urlparse(os.environ['DATABASE_URL'])
-        DATABASES = {'default': {'ENGINE': 'django.db.backends.postgresql', 'NAME': url.path[1:],
-            'USER': url.username, 'PASSWORD': url.password, 'HOST': url.hostname, 'PORT': url.port}}
-        INSTALLED_APPS = ['yard']
-        DEFAULT_AUTO_FIELD = 'django.db.models.BigAutoField'
-        SECRET_KEY = 'test'
-        """);
-    writeFile("yard/migrations/__init__.py", "");
-    writeFile(
-        "yard/management/commands/rowship_migrate.py",
-        Files.readString(Path.of("examples/django/rowship_migrate.py")));
-    String command = String.join("' '", CommandResult.createRowshipBuilder().command());
-    Files.setPosixFilePermissions(
-        writeFile("bin/rowship", "#!/bin/sh\nexec '" + command + "' \"$@\"\n"),
-        PosixFilePermissions.fromString("rwx------"));
-  }
-
   private void writeDjangoMigration(int number, String operations) throws IOException {
     writeFile(
         "yard/migrations/000" + number + ".py",
@@ -229,23 +206,6 @@ final class MigrationRecipesIT {
             operations = [%s]
         """
             .formatted(number == 1 ? "" : "('yard', '000" + (number - 1) + "')", operations));
-  }
-
-  private CommandResult runDjango(String office, String... arguments) throws IOException {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            System.getenv().getOrDefault("ROWSHIP_PYTHON", "/usr/bin/python3"), "-m", "django");
-    builder.command().addAll(List.of(arguments));
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "PYTHONPATH", project.toString(),
-                "DJANGO_SETTINGS_MODULE", "settings",
-                "DATABASE_URL", cluster.getOffice(office).getServer().getApplicationUrl(),
-                "ROWSHIP_DIRECTORY", cluster.getDirectory().toString(),
-                "PATH", project.resolve("bin") + ":" + System.getenv("PATH")));
-    return CommandResult.runProcess(builder);
   }
 
   private Path writeFile(String name, String text) throws IOException {

@@ -83,7 +83,7 @@ public final class IncompatibilityFinder {
     tableNames.addAll(
         Sql.queryStrings(
             connection,
-            "SELECT relation::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation WHERE relnamespace <> 'rowship'::regnamespace"));
+            "SELECT unnest(rowship.list_root_tables())::text"));
     for (TableConfig table : addedTables) {
       try {
         tableNames.add(TableInstaller.resolveName(connection, table.name()));

@@ -29,7 +29,8 @@ final class StaleKeyGuard {
       """
       SELECT attname FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
       WHERE attrelid = ?::regclass AND (attidentity <> '' OR rowship.format_nextval_default(adbin) IS NOT NULL
-        OR EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique AND attnum = ANY (indkey)))
+        OR EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique AND attnum = ANY (indkey))
+          AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'f' AND attnum = ANY (conkey)))
       """;
 
   private StaleKeyGuard() {}
