@@ -126,9 +126,11 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
     OR NOT EXISTS (SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = relation AND indisunique AND attname = column_name)
     ELSE column_name IS NULL END
   UNION ALL
-  SELECT format('the sequence %s gives 32-bit keys to %s, which the offices %s cannot do; upgrade them first', sequence, target, array_to_string(outdated, ', ')), NULL
-  FROM use JOIN pg_attribute ON attrelid = relation AND attname = column_name, rowship.get_outdated_offices(4) outdated
-  WHERE mode = '32-bit' AND is_bound AND atttypid = 'int4'::regtype AND outdated <> '{}' AND relation NOT IN (SELECT relation FROM rowship.replicated_table)
+  -- Format 3 refuses an integer key, and ignores a declaration of a range.
+  SELECT DISTINCT format('the sequence %s needs the mode %s, which the offices %s cannot give it; upgrade them first', sequence, mode, array_to_string(outdated, ', ')), NULL
+  FROM use LEFT JOIN pg_attribute ON attrelid = relation AND attname = column_name, rowship.get_outdated_offices(4) outdated
+  WHERE outdated <> '{}' AND relation NOT IN (SELECT relation FROM rowship.replicated_table) AND rowship.get_current_mode(sequence) IS NULL
+    AND (mode = '32-bit' AND is_bound AND atttypid = 'int4'::regtype OR rowship.get_declared_mode(sequence) = 'ranged')
   UNION ALL
   SELECT DISTINCT format('table %s computes the unique column %I from a sequence, so offices would use the same values; use rowship.next_key() in its default',
       adrelid::regclass, attname),

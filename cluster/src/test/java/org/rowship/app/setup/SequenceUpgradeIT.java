@@ -16,7 +16,7 @@ final class SequenceUpgradeIT {
   void format3GetsTheModesAndKeepsItsGuesses() throws Exception {
     try (TestCluster office =
         new TestCluster(
-                HEAD,
+                HEAD + "\ndepot: {id: 2, parent: head}",
                 "item: {}\nlabel: {}\nscan: {}\nweb.auth_user: {}\nweb.post: {}\nweb.batch: {}",
                 """
                 CREATE TABLE item (id bigserial PRIMARY KEY, number bigserial); CREATE TABLE label (id bigserial PRIMARY KEY);
@@ -29,7 +29,15 @@ final class SequenceUpgradeIT {
       String insert = "INSERT INTO %s DEFAULT VALUES RETURNING id";
       long earlierKey = office.queryLong("head", insert.formatted("item"));
       office.execute("head", "INSERT INTO web.batch VALUES (nextval('web.batch_id_seq'))");
-      office.upgradeAllOffices();
+      office.upgradeOffice("head");
+      office.execute(
+          "head",
+          "CREATE TABLE web.tag (id serial PRIMARY KEY, number bigserial); COMMENT ON SEQUENCE web.tag_number_seq IS 'rowship: ranged'");
+      office
+          .runCommand("table", "add", "web.tag")
+          .assertFailure("needs the mode 32-bit, which the offices depot cannot")
+          .assertFailure("needs the mode ranged, which the offices depot cannot");
+      office.upgradeOffice("depot");
       try (Connection connection = office.connect("head")) {
         long key = Sql.queryLong(connection, insert.formatted("item"));
         assertThat(key).isGreaterThan(earlierKey);
@@ -45,6 +53,7 @@ final class SequenceUpgradeIT {
           .contains("item_number_seq feeds public.item.number")
           .doesNotContain("scan_seq");
       office.runCommand("table", "remove", "label", "--assume-current").assertSuccess();
+      office.waitUntilConverged();
       assertThat(office.queryLong("head", insert.formatted("label"))).isOne();
     }
   }

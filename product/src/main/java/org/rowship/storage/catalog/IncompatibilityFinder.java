@@ -81,9 +81,7 @@ public final class IncompatibilityFinder {
 
   private void resolveNames(List<TableConfig> addedTables) throws SQLException {
     tableNames.addAll(
-        Sql.queryStrings(
-            connection,
-            "SELECT unnest(rowship.list_root_tables())::text"));
+        Sql.queryStrings(connection, "SELECT unnest(rowship.list_root_tables())::text"));
     for (TableConfig table : addedTables) {
       try {
         tableNames.add(TableInstaller.resolveName(connection, table.name()));
