@@ -1,4 +1,4 @@
-# L20: false conflicts after a restore, although a neighbor has the log (open)
+# L20: false conflicts after a restore, although a neighbor has the log (first attempt)
 
 **Found by** the tester of the fix for L20. A hub and the head office were restored. The backup's last five edits, which the hub had replaced
 since, became losers, although a child with their log connected within 0.2 s of a child without it. The build before that fix fails too.
@@ -17,3 +17,5 @@ and an edit that had reached the head office was in no table and no conflict log
 `replication.hasRows()`. More generally, never use a continued history for a request of `recordDiscardedChanges`.
 
 **Case.** `restore_with_late_proof` sets the order: the neighbor with the log starts after the hub has caught up from a rebuilt one.
+
+Fixed since: see [bug-L20-lost-first-history.md](bug-L20-lost-first-history.md).

@@ -96,7 +96,7 @@ final class Agent implements OfficeProgress {
     snapshotReceiver = new SnapshotReceiver(context, snapshotSender, snapshotTarget);
     historyGuard =
         new HistoryGuard(
-            new HistoryContext(this, log, marks, historyStore, sampleClient),
+            new HistoryContext(this, log, marks, historyStore, sampleClient, ticker),
             this::captureCommitted);
     // Only the session with a retired office reads the catalog.
     LocalOffice local =

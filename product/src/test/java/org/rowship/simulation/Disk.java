@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.recovery.OwnHistory;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -37,6 +38,7 @@ final class Disk {
   final Map<Integer, SnapshotHeader> snapshotHeaders = new TreeMap<>();
 
   final Map<OwnHistory, VersionVector> ownChanges = new EnumMap<>(OwnHistory.class);
+  final Map<Integer, VersionVector> baselines = new TreeMap<>();
   final Map<Long, ComparisonRequest> requests = new TreeMap<>();
   private final Map<Integer, TreeMap<Long, Sample>> samplesByChannel = new TreeMap<>();
 
@@ -44,9 +46,15 @@ final class Disk {
   final Set<ChangeId> examinedLoserIds = new HashSet<>();
   VersionVector applied = VersionVector.EMPTY;
   VersionVector logStart = VersionVector.EMPTY;
-  long lastCounter;
+
+  /** Counter 1 is that of the seeded rows. */
+  long lastCounter = 1;
+
   int lastTransactionId;
   boolean hasRows;
+
+  /** The office recovers at once, so no copy has this. */
+  Halt halt;
 
   /** For the checkers only: the changes whose effect is in the rows, and the last local commit. */
   final Set<ChangeId> visibleIds = new HashSet<>();
@@ -63,6 +71,7 @@ final class Disk {
     copy.snapshotHeaders.putAll(snapshotHeaders);
 
     copy.ownChanges.putAll(ownChanges);
+    copy.baselines.putAll(baselines);
     copy.requests.putAll(requests);
     samplesByChannel.forEach((channel, samples) -> copy.getSamples(channel).putAll(samples));
 

@@ -155,6 +155,9 @@ final class FailureInjector {
     } else {
       network.startIncarnation(officeId, disk, continuity);
     }
+    history.recordLostChanges(
+        officeId,
+        agent.getSeenVersionVector().subtract(network.getAgent(officeId).getLoggedVersionVector()));
     return true;
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rowship.coordination.recovery.Halt;
@@ -126,20 +127,35 @@ record FakeHistoryStore(FakeDatabase database, Membership membership, Fault faul
   }
 
   @Override
+  public Map<Integer, VersionVector> readBaselines() {
+    return new TreeMap<>(database.visible.baselines);
+  }
+
+  @Override
+  public void writeBaseline(int peerId, VersionVector baseline) {
+    database.commitAsynchronously(disk -> disk.baselines.put(peerId, baseline));
+  }
+
+  @Override
+  public void deleteBaseline(int peerId) {
+    database.commitAsynchronously(disk -> disk.baselines.remove(peerId));
+  }
+
+  @Override
   public List<Request> readRequests(int peerId) {
     List<Request> requests = new ArrayList<>();
     findRequests(peerId)
         .forEach(
             (id, request) ->
                 requests.add(new Request(id, request.unproven(), request.needsStaging())));
+    requests.removeIf(request -> request.changes().isEmpty());
     return requests;
   }
 
   @Override
   public void insertRequest(int peerId, VersionVector changes, boolean needsStaging) {
-    writeRequest(
-        database.visible.requests.keySet().stream().reduce(0L, Math::max) + 1,
-        new ComparisonRequest(peerId, changes, needsStaging, List.of()));
+    addRequest(
+        new ComparisonRequest(peerId, changes, VersionVector.EMPTY, needsStaging, List.of()));
   }
 
   @Override
@@ -159,6 +175,7 @@ record FakeHistoryStore(FakeDatabase database, Membership membership, Fault faul
             .get(requestId)
             .withStagedRows(
                 Stream.concat(findHeads(ids).stream(), logged.stream())
+                    .filter(change -> fault != Fault.SKIP_STAGING)
                     .filter(change -> !replacedIds.contains(change.id()))
                     .toList()));
   }
@@ -200,15 +217,22 @@ record FakeHistoryStore(FakeDatabase database, Membership membership, Fault faul
 
   @Override
   public void writeHalt(Halt halt) {
-    throw new Promise.Violation("an office halts without a rollback: " + halt.message());
+    database.visible.halt = halt;
   }
 
   /** Returns the IDs that a snapshot must not claim to a receiver that knows them. */
   VersionVector readDoubtfulClaims() {
+    return collectIds(ComparisonRequest::hidden);
+  }
+
+  VersionVector collectIds(Function<ComparisonRequest, VersionVector> getter) {
     return database.visible.requests.values().stream()
-        .map(ComparisonRequest::unproven)
-        .reduce(VersionVector.EMPTY, VersionVector::union)
-        .intersect(readOwnChanges(OwnHistory.DISCARDED));
+        .map(getter)
+        .reduce(VersionVector.EMPTY, VersionVector::union);
+  }
+
+  void addRequest(ComparisonRequest request) {
+    writeRequest(database.visible.requests.keySet().stream().reduce(0L, Math::max) + 1, request);
   }
 
   Map<Long, ComparisonRequest> findRequests(int peerId) {

@@ -18,6 +18,7 @@ enum Fault {
 
   /** The other neighbors' marks count for a moved office only while its own mark is empty. */
   IGNORE_MOVES_BESIDE_MARK(Promise.CONFLICT_DETECTION, Schedule.MOVES),
+  SKIP_STAGING(Promise.ROLLBACK_RETENTION, Schedule.ROLLBACK),
   PUBLISH_LOGGED_LOSERS(Promise.NO_FALSE_CONFLICT, Schedule.WHOLE_ROUNDS),
 
   // Each of these removes one rule of merging.

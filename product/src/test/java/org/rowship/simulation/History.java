@@ -27,6 +27,7 @@ import org.rowship.core.version.VersionVector;
  * vectors.
  */
 final class History {
+  final EditHistory edits = new EditHistory();
   private final Set<Promise> promises;
   private final Map<ChangeId, Change> savedChanges = new HashMap<>();
   private final Map<RowKey, List<Change>> changesByKey = new HashMap<>();
@@ -43,11 +44,14 @@ final class History {
   /** The changes that may become false conflicts, because a memory rollback would look the same. */
   private final Set<ChangeId> ambiguousIds = new HashSet<>();
 
+  private final Map<Integer, VersionVector> lostByOfficeId = new HashMap<>();
+
   History(Set<Promise> promises) {
     this.promises = promises;
   }
 
   void recordCommit(List<Change> transaction, List<Change> previousTransaction) {
+    edits.recordCommit(transaction);
     List<ChangeId> ids =
         Stream.concat(transaction.stream(), previousTransaction.stream()).map(Change::id).toList();
     for (Change change : transaction) {
@@ -86,6 +90,16 @@ final class History {
     if (!changes.isEmpty()) {
       savedChanges.keySet().stream().filter(changes::contains).forEach(ambiguousIds::add);
     }
+  }
+
+  void recordLostChanges(int officeId, VersionVector changes) {
+    lostByOfficeId.merge(officeId, changes, VersionVector::union);
+  }
+
+  /** A neighbor offers {@code changes} to {@code officeId}, and has no record of their delivery. */
+  void recordRedelivery(int officeId, VersionVector changes) {
+    recordAmbiguousChanges(
+        changes.intersect(lostByOfficeId.getOrDefault(officeId, VersionVector.EMPTY)));
   }
 
   Set<ChangeId> getSnapshotIds(long payloadId) {

@@ -2,8 +2,10 @@ package org.rowship.simulation;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.rowship.core.shipping.History.Sample;
@@ -17,6 +19,9 @@ final class Network {
   private final Environment environment;
   private final Map<Integer, Agent> agents = new TreeMap<>();
   private final List<LinkEnd> linkEnds = new ArrayList<>();
+
+  /** The offices that do not dial their parents. */
+  private final Set<Integer> offlineIds = new HashSet<>();
 
   Network(Environment environment) {
     this.environment = environment;
@@ -92,6 +97,19 @@ final class Network {
     }
   }
 
+  /** Cuts or heals the link from {@code officeId} to its parent. */
+  void setOffline(int officeId, boolean isOffline) {
+    if (!isOffline) {
+      offlineIds.remove(officeId);
+      return;
+    }
+    offlineIds.add(officeId);
+    int parentId = getAgent(officeId).getParentId();
+    getLinkEnds(officeId).stream()
+        .filter(end -> end.getPeerId() == parentId)
+        .forEach(end -> end.close("the link is cut"));
+  }
+
   /** Closes both ends of each link of {@code officeId}, and drops the frames in transit. */
   void closeLinks(int officeId) {
     linkEnds.stream()
@@ -110,6 +128,7 @@ final class Network {
     }
     int parentId = agent.getTopology().getParentId(officeId);
     if (parentId != Office.NONE
+        && !offlineIds.contains(officeId)
         && !agent.getConnectedIds().contains(parentId)
         && !tryDialParent(agent, parentId)) {
       // An office that has missed its move finds the parent that the head office has assigned.

@@ -34,7 +34,13 @@ record ObservedHistoryCheck(int officeId, HistoryGuard guard, Marks marks, Envir
             .reduce(VersionVector.EMPTY, VersionVector::union);
     environment
         .history()
-        .recordAmbiguousChanges(hello.logged().filterOffice(officeId).subtract(acknowledged));
+        .recordAmbiguousChanges(
+            hello
+                .logged()
+                .union(hello.history().pendingClaims())
+                .filterOffice(officeId)
+                .subtract(acknowledged));
+    environment.history().recordRedelivery(officeId, hello.history().unacknowledged());
     try {
       guard.checkHello(peerId, hello, mark);
     } catch (LinkException e) {
@@ -45,6 +51,21 @@ record ObservedHistoryCheck(int officeId, HistoryGuard guard, Marks marks, Envir
       // Each hello covers an empty version vector, so all positions stay valid.
       marks.set(peerId, mark.withVersionVector(VersionVector.EMPTY));
     }
+  }
+
+  @Override
+  public void checkOpenLink(int peerId) {
+    guard.checkOpenLink(peerId);
+  }
+
+  @Override
+  public void recordOpenedLink(int peerId) throws SQLException {
+    guard.recordOpenedLink(peerId);
+  }
+
+  @Override
+  public void recordClosedLink(int peerId) {
+    guard.recordClosedLink(peerId);
   }
 
   @Override

@@ -17,10 +17,15 @@ enum Promise {
   /** The highest head is in the table, each other one is logged, and no ancestor is reported. */
   CONFLICT_DETECTION,
   /**
-   * No staged row repeats a loser. None becomes a conflict, unless its office has no
-   * acknowledgement of it, or was restored to before one.
+   * No staged row repeats a loser. None becomes a conflict, unless a neighbor claims it and the
+   * office that has delivered it has lost or never got the acknowledgement.
    */
   NO_FALSE_CONFLICT,
+  /**
+   * After a memory rollback, each edit stays in a row or a conflict log until a successor replaces
+   * it, and the network falls silent. No office halts without a rollback.
+   */
+  ROLLBACK_RETENTION,
   /** A reported loser stays in the conflict log. */
   LOSER_RETENTION,
   /** What a parent reports as applied is in its tables after a crash. */

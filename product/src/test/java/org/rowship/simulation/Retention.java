@@ -35,7 +35,7 @@ record Retention(Server server, TransferContext context, FakeHistoryStore histor
             .toList();
     List<Long> peerPositions =
         getPositions(context.topology().get().getNeighborIds(context.officeId()), channel);
-    new SampleArchive(context.officeId(), context.log().getStore())
+    new SampleArchive(context.officeId(), context.log())
         .archiveSamples(historyStore, channel, endPosition, peerPositions);
     boolean isUnacknowledged =
         channel == context.officeId()

@@ -50,6 +50,9 @@ final class RowWriter {
     Row stored = findRow(key);
     RowHeads heads = stored == null ? new RowHeads(List.of(), Map.of()) : stored.toHeads();
     merger.accept(heads);
+    if (heads.getHeads().isEmpty()) {
+      return;
+    }
     Row before = stored == null ? Row.create(heads.getWinner()) : stored;
     List<Loser> losers = new ArrayList<>(before.losers());
     Set<ChangeId> supersededIds = new TreeSet<>(before.supersededIds());
@@ -73,11 +76,18 @@ final class RowWriter {
     Row after =
         new Row(heads.getWinner(), losers, new TreeMap<>(heads.getMissingBases()), supersededIds);
     environment.history().checkLoserRetention(before, after);
+    losers.stream()
+        .filter(Loser::isReported)
+        .map(Loser::change)
+        .forEach(environment.history().edits::recordConflict);
     writtenRows.put(key, after);
   }
 
   void insertSupersededLoser(Change loser) {
     Row row = findRow(loser.key());
+    if (row == null) {
+      return;
+    }
     Set<ChangeId> supersededIds = new TreeSet<>(row.supersededIds());
     supersededIds.add(loser.id());
     writtenRows.put(

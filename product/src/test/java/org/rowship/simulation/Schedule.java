@@ -15,7 +15,12 @@ enum Schedule {
    */
   MERGES(10, 50),
   /** Like {@link #WHOLE_ROUNDS}, with many moves and deleted segments, and no lost write. */
-  MOVES(1, 300);
+  MOVES(1, 300),
+  /**
+   * One office resumes a memory snapshot. It reuses change IDs, so only {@link
+   * Promise#ROLLBACK_RETENTION} is checked.
+   */
+  ROLLBACK(1, 600);
 
   /** Each phase has {@link #stepCount} random steps, and then heals. */
   final int phaseCount;

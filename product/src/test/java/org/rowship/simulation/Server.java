@@ -119,16 +119,22 @@ final class Server {
 
   private Change createChange(RowKey key, Change base, boolean isDelete) {
     Random random = environment.random();
-    // The edit times are random, as with clocks that disagree.
+    // The edit times are random, as with clocks that disagree. They do not repeat after a rollback.
+    EditHistory edits = environment.history().edits;
     Stamp stamp =
         new Stamp(
             new ChangeId(origin, ++lastCounter),
             base == null ? 1 : base.stamp().version() + 1,
-            random.nextInt(4),
+            random.nextInt(4) + (edits.hasRollback() ? 4 : 0),
             0,
             0);
     byte[] values = isDelete ? null : Samples.createImage(new byte[] {(byte) random.nextInt()});
-    return new Change(key, key.tableId(), values, stamp, base == null ? ChangeId.NONE : base.id());
+    Change change =
+        new Change(key, key.tableId(), values, stamp, base == null ? ChangeId.NONE : base.id());
+    if (base != null) {
+      edits.recordBase(change, base);
+    }
+    return change;
   }
 
   private void commitChanges(List<Change> changes, int extraRowCount) {

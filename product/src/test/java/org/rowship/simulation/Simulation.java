@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.Stamp;
 import org.rowship.core.shipping.HelloExchange;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.task.FatalAgentException;
 
 /** One seeded run: random work and failures in a tree of offices, and then healing. */
 final class Simulation {
@@ -30,6 +32,7 @@ final class Simulation {
   private final Schedule schedule;
   private final Network network;
   private final FailureInjector failures;
+  private final RollbackInjector rollbacks;
   private final AccountWorkload accounts;
   private final int officeCount;
   private final int keyCount;
@@ -39,10 +42,14 @@ final class Simulation {
 
   Simulation(long seed, Set<Promise> promises, Fault fault) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
-    history = new History(promises);
     officeCount = 3 + random.nextInt(5);
     keyCount = 2 + random.nextInt(12);
     schedule = Schedule.selectBySeed(seed);
+    history =
+        new History(
+            schedule == Schedule.ROLLBACK
+                ? Sets.intersection(promises, Set.of(Promise.ROLLBACK_RETENTION))
+                : promises);
     failureInterval = (schedule == Schedule.SINGLE_TASKS ? 20 : 4) << random.nextInt(4);
     FakeTicker ticker = new FakeTicker(random.nextLong(), random.nextBoolean() ? 1_000 : 400_000);
     environment =
@@ -50,13 +57,17 @@ final class Simulation {
             random, ticker, history, new Membership(officeCount, random), new Trace(), fault);
     network = new Network(environment);
     failures = new FailureInjector(environment, network);
+    rollbacks = new RollbackInjector(environment, network);
     accounts = new AccountWorkload(environment);
   }
 
   Trace run() throws Exception {
     try {
       startOffices();
-      if (!environment.isOneIn(4)) {
+      if (schedule == Schedule.ROLLBACK) {
+        runRollback();
+        return environment.trace();
+      } else if (!environment.isOneIn(4)) {
         healNetwork();
       }
       for (int phase = 0; phase < schedule.phaseCount; phase++) {
@@ -102,6 +113,46 @@ final class Simulation {
       return environment.trace();
     } finally {
       closeLinks();
+    }
+  }
+
+  private void runRollback() throws Exception {
+    healNetwork();
+    runLosslessSteps(schedule.stepCount / 4);
+    rollbacks.takeSnapshots();
+    runLosslessSteps(schedule.stepCount / 2);
+    while (!environment.isOneIn(3)) {
+      healNetwork();
+      rollbacks.rebuildOtherOffice();
+      healNetwork();
+    }
+    Agent rolledBack = rollbacks.resumeSnapshot();
+    for (int count = random.nextInt(6); count >= 0; count--) {
+      writeShipment(rolledBack);
+      rolledBack.server.endTransaction();
+    }
+    if (environment.isOneIn(2)) {
+      rollbacks.restartDatabase(rolledBack);
+    }
+    runLosslessSteps(schedule.stepCount);
+    boolean isSilent = healNetwork();
+    Set<Stamp> lostEdits = history.edits.findLostEdits(network.getDisks());
+    history.check(Promise.ROLLBACK_RETENTION, lostEdits.isEmpty(), () -> lostEdits + " are lost");
+    history.check(Promise.ROLLBACK_RETENTION, isSilent, () -> "the healed network keeps sending");
+  }
+
+  /** Runs single tasks and whole rounds, cuts links for a while, and deletes segments. */
+  private void runLosslessSteps(int stepCount) throws Exception {
+    for (int step = 0; step < stepCount; step++) {
+      Agent agent = environment.pickItem(network.getAgents());
+      switch (random.nextInt(16)) {
+        case 0 -> network.setOffline(agent.getOfficeId(), environment.isOneIn(4));
+        case 1 ->
+            agent.retention.deleteSegments(
+                environment.isOneIn(4) ? List.of() : agent.getNeighborIds());
+        case 2, 3, 4, 5 -> runRound(agent);
+        default -> runTask(agent);
+      }
     }
   }
 
@@ -181,7 +232,11 @@ final class Simulation {
       case 16 -> network.updateLinks(agent);
       case 17 -> updateSuspension(agent);
       case 18, 19 -> runPeriodicJob(agent);
-      case 20 -> accounts.runUser(agent);
+      case 20 -> {
+        if (schedule != Schedule.ROLLBACK) {
+          accounts.runUser(agent);
+        }
+      }
       case 21 -> accounts.runMerger(agent);
       case 22 -> toggleChannel(agent);
       default -> {
@@ -189,7 +244,7 @@ final class Simulation {
           if (environment.isOneIn(10)) {
             end.cutInsidePayload();
           } else if (!environment.isOneIn(4)) {
-            end.runSession(random.nextInt(8));
+            runSession(end, random.nextInt(8));
           }
         }
       }
@@ -223,6 +278,7 @@ final class Simulation {
       long frameCount = environment.trace().frameCount;
       boolean isActive = false;
       for (Agent agent : network.getAgents()) {
+        network.setOffline(agent.getOfficeId(), false);
         agent.applier.unblockChannels();
         isActive |= runRound(agent);
       }
@@ -250,9 +306,19 @@ final class Simulation {
     agent.flushLog();
     updateSuspension(agent);
     for (LinkEnd end : network.getLinkEnds(agent.getOfficeId())) {
-      isActive |= end.runSession(Integer.MAX_VALUE);
+      isActive |= runSession(end, Integer.MAX_VALUE);
     }
     return isActive;
+  }
+
+  private boolean runSession(LinkEnd end, int maxFrameCount) throws Exception {
+    try {
+      return end.runSession(maxFrameCount);
+    } catch (FatalAgentException e) {
+      history.check(Promise.ROLLBACK_RETENTION, history.edits.hasRollback(), e::getMessage);
+      rollbacks.recoverOffice(end.local);
+      return true;
+    }
   }
 
   private void checkHealedNetwork(boolean isSilent) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("rowship.simulation.seed", 0);
-  private static final int RUN_COUNT = Integer.getInteger("rowship.simulation.runs", 800);
+  private static final int RUN_COUNT = Integer.getInteger("rowship.simulation.runs", 1000);
   private static final int MAX_SEARCH_RUN_COUNT = 5000;
 
   @Test

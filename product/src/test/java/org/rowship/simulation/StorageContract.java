@@ -243,6 +243,17 @@ abstract class StorageContract {
     assertThat(history.readRequests(PEER_ID)).isEmpty();
   }
 
+  @Test
+  void baselineIsReplacedAndDeleted() throws Exception {
+    VersionVector changes = createEntry(OFFICE_ID, 10).segment().getVersionVector();
+    history.writeBaseline(PEER_ID, VersionVector.EMPTY);
+    history.writeBaseline(PEER_ID, changes);
+    assertThat(history.readBaselines()).isEqualTo(Map.of(PEER_ID, changes));
+
+    history.deleteBaseline(PEER_ID);
+    assertThat(history.readBaselines()).isEmpty();
+  }
+
   private static Sample createSample(int channel, long editedAtMicros) {
     return new Sample(new ChangeId(createEntry(channel, 1).segment().origin(), 5), editedAtMicros);
   }

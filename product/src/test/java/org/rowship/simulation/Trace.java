@@ -19,6 +19,7 @@ final class Trace {
     PAYLOAD_RESUMED,
     OFFICE_MOVED,
     HANDSHAKE_REPEATED,
+    OFFICE_HALTED,
     LOSER_MERGED
   }
 

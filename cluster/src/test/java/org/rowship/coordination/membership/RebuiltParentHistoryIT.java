@@ -60,6 +60,27 @@ class RebuiltParentHistoryIT {
   }
 
   @Test
+  void restoreMakesNoConflictIfTheNeighborWithTheLogConnectsLast() throws Exception {
+    cluster.kill(HUB, ProcessKind.AGENT);
+    cluster.execute(HUB, "UPDATE item SET name = 'in backup' WHERE id = 8");
+    Path backup = cluster.copyDisk(HUB);
+    cluster.start(HUB, ProcessKind.BOTH);
+    cluster.execute(HUB, "UPDATE item SET name = 'later' WHERE id = 8");
+    cluster.waitUntilConverged();
+    cluster.deleteDisk("head");
+    cluster.start("head", ProcessKind.BOTH);
+    cluster.waitUntilConverged();
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    cluster.restoreDisk(HUB, backup);
+    cluster.start(HUB, ProcessKind.BOTH);
+    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 8", "later");
+    cluster.start(DEPOT, ProcessKind.AGENT);
+
+    cluster.waitUntilConverged();
+    UncheckedRollbackIT.assertValues(cluster, 8, "later");
+  }
+
+  @Test
   void keepsEditUnderReusedIdOfWhichNoOfficeHasASample() throws Exception {
     String definition = HaltIT.pinOrigin(cluster, DEPOT);
     long sharedCounter =

@@ -73,6 +73,18 @@ class RestoredParentHistoryIT {
     UncheckedRollbackIT.assertValues(cluster, 5, "successor", "first");
   }
 
+  /** The head office has neither a segment, a sample nor a row of the first history. */
+  @Test
+  void keepsEditThatNoSampleContradicts() throws Exception {
+    reuseChangeId(8, 0, /* replacesFirstEdit= */ true);
+    deleteDepotHistoryAtHead();
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 8", "second");
+    cluster.kill(HUB, ProcessKind.AGENT);
+    cluster.start(HUB, ProcessKind.AGENT);
+    assertBothHistories(8);
+  }
+
   /** The hub would skip the depot's next edits as known. */
   @Test
   void haltsOnceTheHubHasCountersThatTheDepotHasYetToDraw() throws Exception {
@@ -99,6 +111,16 @@ class RestoredParentHistoryIT {
     cluster.executeAsAdmin(DEPOT, originDefinition);
     startDepotDuringHubCatchUp(7);
     assertRecoveryKeepsSecondEdit(7);
+  }
+
+  private static void deleteDepotHistoryAtHead() throws Exception {
+    cluster.executeAsAdmin(
+        "head", "UPDATE rowship.retention SET recent_log_bytes = 0, max_log_bytes = 0");
+    cluster.waitUntilValue(
+        "head", "SELECT count(*) FROM rowship.segment WHERE length(encoded) > 20 AND lane = 3", 0);
+    cluster.executeAsAdmin(
+        "head",
+        "UPDATE rowship.retention SET recent_log_bytes = DEFAULT, max_log_bytes = DEFAULT; DELETE FROM rowship.history_sample");
   }
 
   private static void startDepotDuringHubCatchUp(int id) throws Exception {

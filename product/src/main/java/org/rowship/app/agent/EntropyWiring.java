@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,8 @@ final class EntropyWiring {
             office.log,
             office.marks,
             PostgresHistoryStore.createPool(office.pool),
-            client),
+            client,
+            Ticker.systemTicker()),
         replication::captureCommitted);
   }
 

@@ -89,7 +89,7 @@ final class LogWiring {
             office.log,
             office.marks,
             PostgresHistoryStore.createRetentionListener(
-                new SampleArchive(office.officeId, office.log.getStore())));
+                new SampleArchive(office.officeId, office.log)));
     office.scheduler.schedule(
         "retention",
         RETENTION_INTERVAL,

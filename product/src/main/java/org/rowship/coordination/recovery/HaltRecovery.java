@@ -32,6 +32,7 @@ public final class HaltRecovery {
           "mark",
           "history_sample",
           "own_history",
+          "link_baseline",
           "confirmed_change",
           "outbox_0",
           "outbox_1",

@@ -1,5 +1,6 @@
 package org.rowship.coordination.recovery;
 
+import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.util.List;
 import org.rowship.core.shipping.History.Sample;
@@ -13,7 +14,8 @@ public record HistoryContext(
     SegmentLog log,
     Marks marks,
     HistoryStore.Pool stores,
-    SampleClient client) {
+    SampleClient client,
+    Ticker ticker) {
   List<Sample> readArchivedSamples(int channel) throws SQLException {
     return List.copyOf(stores.call(store -> store.readArchive(channel)).values());
   }

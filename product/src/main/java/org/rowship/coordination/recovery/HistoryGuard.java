@@ -1,17 +1,14 @@
 package org.rowship.coordination.recovery;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.rowship.core.segment.Mark;
-import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
@@ -29,6 +26,9 @@ import org.rowship.storage.log.SegmentLog;
  * UnprovenHistory}.
  */
 public final class HistoryGuard implements HistoryCheck {
+  /** Bounds the vectors that a hello adds to its own. */
+  private static final int MAX_STATED_ORIGIN_COUNT = 256;
+
   private final HistoryContext context;
   private final OfficeProgress office;
   private final long origin;
@@ -38,8 +38,11 @@ public final class HistoryGuard implements HistoryCheck {
   private final HistoryStore.Pool stores;
   private final Supplier<Future<?>> capture;
   private final SampleSelector samples;
-
+  private final RelayedHistory relayed;
   private final PendingSamples pendingSamples;
+  private final PendingClaims pendingClaims;
+  private final LinkBaselines baselines;
+  private final StagedRowProof stagedRowProof;
 
   /** The result of {@code capture} completes once the log has each earlier local commit. */
   public HistoryGuard(HistoryContext context, Supplier<Future<?>> capture) {
@@ -52,7 +55,11 @@ public final class HistoryGuard implements HistoryCheck {
     marks = context.marks();
     stores = context.stores();
     samples = new SampleSelector(context);
+    relayed = new RelayedHistory(context);
     pendingSamples = new PendingSamples(log);
+    baselines = new LinkBaselines(context);
+    pendingClaims = new PendingClaims(context, baselines);
+    stagedRowProof = new StagedRowProof(context, samples);
   }
 
   /** Answers another office's request for samples of {@code candidates} in {@code channel}. */
@@ -64,7 +71,7 @@ public final class HistoryGuard implements HistoryCheck {
   /** Must succeed before the rows that were staged for {@code peerId} are published. */
   public void deleteProvenRows(int peerId) throws IOException, SQLException, InterruptedException {
     try {
-      new StagedRowProof(context, samples).deleteProvenRows(peerId);
+      stagedRowProof.deleteProvenRows(peerId);
     } catch (ExecutionException e) {
       throw new IOException(e);
     }
@@ -79,14 +86,18 @@ public final class HistoryGuard implements HistoryCheck {
 
   @Override
   public History readHistory(int peerId) throws SQLException {
+    baselines.loadBaselines();
     List<History.Sample> selected = samples.selectSamples(peerId);
     // An office without rows gets no segments, and its first copy repeats the handshake.
     if (office.hasRows()) {
       selected.addAll(pendingSamples.listSamples(peerId));
     }
-    VersionVector requested =
-        stores.call(store -> new UnprovenHistory(store, peerId).readChanges());
-    selected.addAll(History.encodeContradictedChanges(filterRelayedChanges(requested, peerId)));
+    VersionVector requested = readRequestedChanges(peerId);
+    VersionVector discarded = stores.call(store -> store.readOwnChanges(OwnHistory.DISCARDED));
+    // The peer's heads under any other own ID are samples, which this office can check.
+    selected.addAll(
+        History.encodeContradictedChanges(
+            relayed.filterRelayedChanges(requested, peerId).union(requested.intersect(discarded))));
     requested
         .filterOffice(officeId)
         .forEach(
@@ -94,61 +105,72 @@ public final class HistoryGuard implements HistoryCheck {
                 selected.add(
                     new History.Sample(
                         new ChangeId(unproven, counters.getMax()), History.Sample.CLOSED_GAP)));
-    return new History(selected, readUnacknowledgedMoves(peerId));
+    VersionVector unacknowledged =
+        log.getLogged()
+            .subtract(log.getLogStart())
+            .filterOffice(officeId)
+            .union(discarded)
+            .subtract(marks.getAcknowledged(peerId));
+    return new History(
+        selected,
+        readUnacknowledgedMoves(peerId),
+        unacknowledged.limitOrigins(MAX_STATED_ORIGIN_COUNT),
+        pendingClaims.stateClaims(peerId).limitOrigins(MAX_STATED_ORIGIN_COUNT));
   }
 
   @Override
   public void checkHello(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException {
-    VersionVector claimed = hello.logged().filterOffice(officeId);
-    pendingSamples.recordHello(peerId, hello);
-    List<History.Sample> forwarded = PendingSamples.findForwardedSamples(hello, officeId);
-    VersionVector running =
-        claimed.union(HistorySamples.collectIds(forwarded)).filterOrigin(origin);
-    if (!log.getLogged().containsAll(running)) {
-      // A snapshot transfer includes rows that are not captured yet.
-      capture.get().get();
-    }
-    HistoryProof proof =
-        new HistoryProof(
-            officeId, log, claimed, stores.call(store -> store.findHiddenChanges(peerId, claimed)));
-    proof.checkSamples(
-        hello.history().samples().stream().filter(sample -> !forwarded.contains(sample)).toList(),
-        context.readArchivedSamples(officeId),
-        mark);
-    if (!log.getLogged().containsAll(running)
-        || proof.isContradicted()
-        || contradictsLog(forwarded, mark)) {
-      haltOffice(
-          Halt.Kind.ROLLBACK,
-          "office "
-              + peerId
-              + " has changes of this office that this database does not, under the same counters; it was rolled back or cloned while running, as by a memory snapshot",
-          peerId,
-          mark);
-    }
-    if (stageContradictedChanges(peerId, hello, mark)) {
-      throw new LinkException(
-          "office %d has other changes under IDs that this office relays; reconnecting to keep both"
-              .formatted(peerId));
-    }
     Set<Integer> movedIds = new HashSet<>(readUnacknowledgedMoves(peerId));
     movedIds.addAll(hello.history().movedOfficeIds());
-    boolean isNewLink = movedIds.contains(peerId) || movedIds.contains(officeId);
-    samples.prepareOlderSamples(peerId, hello, isNewLink ? mark.versionVector() : log.getLogged());
-    if (office.hasRows()
-        && pendingSamples.requestOlderSamples(peerId, hello, new RemoteSamples(context))) {
+    // After a move, a change can arrive from any direction.
+    boolean hasMove = !movedIds.isEmpty();
+    VersionVector claimed =
+        hello.logged().union(hello.history().pendingClaims()).filterOffice(officeId);
+    pendingSamples.recordHello(peerId, hello);
+    HistoryProof proof = checkOwnHistory(peerId, hello, claimed, mark);
+    recordClaims(peerId, hello, hasMove);
+
+    Deliveries deliveries = new Deliveries(context, stores.call(HistoryStore::readSentSnapshots));
+    VersionVector merged = deliveries.getMergedSnapshot(peerId, hello);
+    VersionVector baseline = baselines.getBaseline(peerId);
+    VersionVector unsent =
+        hasMove ? VersionVector.EMPTY : hello.logged().subtract(baseline).subtract(merged);
+    stagedRowProof.recordHello(
+        peerId,
+        unsent.filterOffice(officeId).isEmpty()
+            ? VersionVector.EMPTY
+            : proof.getWrittenChanges().intersect(baseline));
+    relayed.checkRelayedChanges(peerId, hello, unsent, mark);
+    requestOlderSamples(
+        peerId, hello, movedIds.contains(peerId) || movedIds.contains(officeId), mark);
+    if (commitUnprovenChanges(
+        peerId, claimed, merged.union(deliveries.collectChanges(peerId, hasMove)), proof)) {
       throw new LinkException(
-          "office %d may have gone back in time; reconnecting to compare its changes with another neighbor's"
+          "office %d has not proved this office's history; reconnecting to ask for more history samples"
               .formatted(peerId));
     }
-    VersionVector delivered = readDeliveredChanges(peerId, !movedIds.isEmpty());
-    if (commitUnprovenChanges(peerId, claimed, delivered, proof)) {
+    admitLink(peerId, hello);
+  }
+
+  @Override
+  public void checkOpenLink(int peerId) {
+    if (pendingClaims.isOutdated(peerId)) {
       throw new LinkException(
-          "office "
-              + peerId
-              + " has not proved this office's history; reconnecting to ask for more history samples");
+          "another neighbor has changes from the side of office %d that this office has lost; reconnecting to compare them"
+              .formatted(peerId));
     }
+  }
+
+  @Override
+  public void recordOpenedLink(int peerId) throws SQLException {
+    baselines.recordOpenedLink(peerId);
+  }
+
+  @Override
+  public void recordClosedLink(int peerId) {
+    baselines.recordClosedLink(peerId);
+    pendingClaims.recordClosedLink(peerId);
   }
 
   @Override
@@ -173,49 +195,79 @@ public final class HistoryGuard implements HistoryCheck {
     }
   }
 
-  /** A gap is no evidence, because a restored office can have closed it over a lost change. */
-  private boolean contradictsLog(List<History.Sample> forwarded, Mark mark) throws SQLException {
-    VersionVector ids =
-        HistorySamples.collectIds(forwarded)
-            .intersect(log.getLogged())
-            .subtract(log.getLogStart())
-            .subtract(mark.versionVector());
-    List<History.Sample> own =
-        new RelayedHistory(context)
-            .readLoggedSamples(officeId, ids, mark).stream()
-                .filter(History.Sample::hasEditTime)
-                .toList();
-    return !HistorySamples.findContradictedOrigins(forwarded, own).isEmpty();
-  }
-
-  /**
-   * Returns those {@code changes} that reach {@code peerId} from other offices through this one.
-   */
-  private VersionVector filterRelayedChanges(VersionVector changes, int peerId) {
-    Set<Integer> peerSideIds = office.getOfficeIdsBehind(peerId);
-    return changes.filterOffices(id -> id != officeId && !peerSideIds.contains(id));
-  }
-
-  /** Returns whether the peer has yet to learn that it must stage its rows too. */
-  private boolean stageContradictedChanges(int peerId, Message.Hello hello, Mark mark)
+  /** Halts this office if the peer has other changes under its IDs. */
+  private HistoryProof checkOwnHistory(
+      int peerId, Message.Hello hello, VersionVector ownClaimed, Mark mark)
       throws SQLException, InterruptedException, ExecutionException {
-    VersionVector shared =
-        filterRelayedChanges(hello.logged().subtract(mark.versionVector()), peerId)
-            .intersect(log.getLogged());
-    VersionVector found =
-        new RelayedHistory(context)
-            .findContradictedChanges(shared, hello.history().samples(), mark);
-    VersionVector contradicted =
-        found.union(hello.history().getContradictedChanges().intersect(log.getLogged()));
-    return !contradicted.isEmpty()
-        && stores.callInTransaction(
-            store -> {
-              UnprovenHistory history = new UnprovenHistory(store, peerId);
-              boolean isNew = !history.readChanges().containsAll(found);
-              history.recordChanges(contradicted, /* needsStaging= */ true);
-              history.stageRows(contradicted);
-              return isNew;
-            });
+    VersionVector forwarded =
+        HistorySamples.collectIds(PendingSamples.findForwardedSamples(hello, officeId));
+    VersionVector claimed = ownClaimed.union(forwarded);
+    VersionVector running = claimed.filterOrigin(origin);
+    if (!log.getLogged().containsAll(running)) {
+      // A snapshot transfer includes rows that are not captured yet.
+      capture.get().get();
+    }
+    // A restored office can have closed a gap over a change that the peer has yet to receive.
+    VersionVector hidden =
+        stores
+            .call(store -> store.findHiddenChanges(peerId, hello.logged().filterOffice(officeId)))
+            .union(forwarded);
+    HistoryProof proof = new HistoryProof(officeId, log, claimed, hidden);
+    proof.checkSamples(
+        hello.history().samples(),
+        context.readArchivedSamples(officeId),
+        mark,
+        readRequestedChanges(peerId));
+    if (!log.getLogged().containsAll(running) || proof.isContradicted()) {
+      haltOffice(
+          Halt.Kind.ROLLBACK,
+          "office "
+              + peerId
+              + " has changes of this office that this database does not, under the same counters; it was rolled back or cloned while running, as by a memory snapshot",
+          peerId,
+          mark);
+    }
+    return proof;
+  }
+
+  /** Throws if another link must end before this one opens. */
+  private void recordClaims(int peerId, Message.Hello hello, boolean hasMove) throws SQLException {
+    VersionVector unacknowledged = hello.history().unacknowledged();
+    if (unacknowledged.getOriginCount() < MAX_STATED_ORIGIN_COUNT) {
+      baselines.addRedeliveredChanges(
+          hello.logged().subtract(log.getLogged()).filterOffice(peerId).subtract(unacknowledged));
+    }
+    if (hasMove) {
+      pendingClaims.deleteClaims(peerId);
+    } else if (pendingClaims.recordClaims(peerId, hello)) {
+      throw new LinkException(
+          "office %d has changes that this office has lost; reconnecting once the other neighbors know that"
+              .formatted(peerId));
+    }
+  }
+
+  private void requestOlderSamples(int peerId, Message.Hello hello, boolean isNewLink, Mark mark)
+      throws SQLException, InterruptedException, ExecutionException {
+    samples.prepareOlderSamples(peerId, hello, isNewLink ? mark.versionVector() : log.getLogged());
+    if (office.hasRows()
+        && pendingSamples.requestOlderSamples(peerId, hello, new RemoteSamples(context))) {
+      throw new LinkException(
+          "office %d may have gone back in time; reconnecting to compare its changes with another neighbor's"
+              .formatted(peerId));
+    }
+  }
+
+  private void admitLink(int peerId, Message.Hello hello) throws SQLException {
+    if (!pendingClaims.tryAdmitLink(peerId)) {
+      throw new LinkException(
+          "office %d and another neighbor may have different changes under IDs that this office has lost; waiting for the other neighbor's"
+              .formatted(peerId));
+    }
+    baselines.addReturnedChanges(
+        peerId, relayed.filterNeighborChanges(hello.logged().subtract(log.getLogged()), peerId));
+    if (hello.hasRows() && office.hasRows()) {
+      baselines.recordOpenedLink(peerId);
+    }
   }
 
   /** Returns whether the peer has yet to learn that this office needs samples. */
@@ -252,34 +304,12 @@ public final class HistoryGuard implements HistoryCheck {
     return !requested.containsAll(unproven);
   }
 
-  private List<Integer> readUnacknowledgedMoves(int peerId) throws SQLException {
-    return stores.call(store -> store.readMovedOfficeIds(marks.getAcknowledged(peerId)));
+  private VersionVector readRequestedChanges(int peerId) throws SQLException {
+    return stores.call(store -> new UnprovenHistory(store, peerId).readChanges());
   }
 
-  /**
-   * Returns the changes that the peer can have got from this history. A former neighbor may have
-   * passed on what it had acknowledged. So may each other neighbor, if {@code hasMove} since the
-   * peer's last acknowledgement.
-   */
-  private VersionVector readDeliveredChanges(int peerId, boolean hasMove) throws SQLException {
-    VersionVector.Builder delivered = new VersionVector.Builder();
-    Map<Integer, SnapshotHeader> sentSnapshots = stores.call(HistoryStore::readSentSnapshots);
-    List<Integer> neighborIds = office.getNeighborIds();
-    for (int readerId : Iterables.concat(marks.getReaderIds(), List.of(peerId))) {
-      if (readerId != officeId
-          && (readerId == peerId || hasMove || !neighborIds.contains(readerId))) {
-        delivered.add(marks.getAcknowledged(readerId));
-        SnapshotHeader sent = sentSnapshots.get(readerId);
-        if (sent != null) {
-          delivered.add(sent.covered());
-        }
-      }
-    }
-    if (hasMove) {
-      // The stored snapshot of a former neighbor is deleted.
-      delivered.add(office.getSnapshotVersionVector());
-    }
-    return delivered.build();
+  private List<Integer> readUnacknowledgedMoves(int peerId) throws SQLException {
+    return stores.call(store -> store.readMovedOfficeIds(marks.getAcknowledged(peerId)));
   }
 
   private void haltOffice(Halt.Kind kind, String message, int peerId, Mark mark)

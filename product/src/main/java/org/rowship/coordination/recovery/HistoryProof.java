@@ -46,16 +46,20 @@ final class HistoryProof {
   /**
    * What {@code mark} covers was shipped from this history or checked before, so only the entries
    * beyond it are read. {@code archived} has this office's samples from before its log, oldest
-   * first.
+   * first, and {@code requested} the IDs that are known to be unproven.
    */
-  void checkSamples(List<Sample> samples, List<Sample> archived, Mark mark) throws SQLException {
+  void checkSamples(List<Sample> samples, List<Sample> archived, Mark mark, VersionVector requested)
+      throws SQLException {
     Map<ChangeId, Sample> unchecked = new HashMap<>();
     samples.forEach(sample -> unchecked.put(sample.id(), sample));
     unchecked.keySet().removeIf(mark.versionVector()::contains);
     VersionVector.Builder passed = new VersionVector.Builder();
     for (Sample own : archived) {
-      // The archive lacks the counters between its samples.
-      passed.add(log.getLogStart().filterOrigin(own.id().origin()));
+      // The archive lacks the counters between its samples, and most blocks of a large transaction.
+      long origin = own.id().origin();
+      CounterSet deleted = log.getLogStart().getCounters(origin);
+      passed.add(HistorySamples.getProvenRange(own.id()));
+      passed.add(origin, deleted.subtract(deleted.subtract(CounterBlocks.BLOCK_COUNTERS)));
       Sample sample = unchecked.remove(own.id());
       if (sample != null) {
         compareEditTime(sample, own.editedAtMicros(), passed);
@@ -85,8 +89,13 @@ final class HistoryProof {
       for (Sample sample : List.copyOf(unchecked.values())) {
         if (changes.contains(sample.id())) {
           unchecked.remove(sample.id());
-          compareEditTime(
-              sample, HistorySamples.findEditTime(log.getStore(), segment, sample.id()), passed);
+          long editTime = HistorySamples.findEditTime(log.getStore(), segment, sample.id());
+          // After a recovery, this office has got one history back, and its neighbor has the other.
+          if (editTime == sample.editedAtMicros()
+              || entry.sourceId() == officeId
+              || !requested.contains(sample.id())) {
+            compareEditTime(sample, editTime, passed);
+          }
         }
       }
     }
@@ -135,11 +144,12 @@ final class HistoryProof {
   }
 
   private void compareEditTime(Sample sample, long ownEditTime, VersionVector.Builder passed) {
-    if (ownEditTime == sample.editedAtMicros()) {
+    if (ownEditTime != sample.editedAtMicros()) {
+      isContradicted |= ownEditTime != Sample.CLOSED_GAP || !hidden.contains(sample.id());
+    } else if (sample.hasEditTime()) {
+      // Two histories can close the same gap, so only a change is a match.
       matchedIds.add(sample.id());
       preceding = passed.build();
-    } else if (ownEditTime != Sample.CLOSED_GAP || !hidden.contains(sample.id())) {
-      isContradicted = true;
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History.Sample;
@@ -17,22 +18,33 @@ import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.ChunkReader;
+import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.log.SegmentStore;
 
 /** Takes samples from segments, and compares samples. */
 final class HistorySamples {
   private HistorySamples() {}
 
-  /** Chooses a high counter, since a low one can have been drawn before the histories diverged. */
-  static Sample createSample(SegmentStore store, Segment segment) throws SQLException {
-    return readFirstBlock(store, segment).stream()
-        .max(Comparator.comparing(Change::id))
-        .map(change -> new Sample(change.id(), change.stamp().editedAtMicros()))
-        .orElseGet(
-            () ->
-                new Sample(
-                    new ChangeId(segment.origin(), segment.counters().getMax()),
-                    Sample.CLOSED_GAP));
+  /**
+   * Chooses a high counter, since a low one can have been drawn before the histories diverged.
+   * Returns null if {@code segment} is empty, or if this office had that ID before the segment.
+   */
+  static @Nullable Sample createSample(SegmentLog log, Segment segment) throws SQLException {
+    if (segment.counters().isEmpty()) {
+      return null;
+    }
+    Sample sample =
+        readFirstBlock(log.getStore(), segment).stream()
+            .max(Comparator.comparing(Change::id))
+            .map(change -> new Sample(change.id(), change.stamp().editedAtMicros()))
+            .orElseGet(
+                () ->
+                    new Sample(
+                        new ChangeId(segment.origin(), segment.counters().getMax()),
+                        Sample.CLOSED_GAP));
+    return log.getLogStart().contains(sample.id()) && !segment.isCoveredBy(log.getLogStart())
+        ? null
+        : sample;
   }
 
   /**

@@ -78,6 +78,13 @@ public interface HistoryStore {
   /** Calls for one {@code kind} must not overlap. */
   void addOwnChanges(OwnHistory kind, VersionVector changes) throws SQLException;
 
+  /** Returns the stored {@link LinkBaselines} by the neighbor's ID. */
+  Map<Integer, VersionVector> readBaselines() throws SQLException;
+
+  void writeBaseline(int peerId, VersionVector baseline) throws SQLException;
+
+  void deleteBaseline(int peerId) throws SQLException;
+
   List<Request> readRequests(int peerId) throws SQLException;
 
   void insertRequest(int peerId, VersionVector changes, boolean needsStaging) throws SQLException;

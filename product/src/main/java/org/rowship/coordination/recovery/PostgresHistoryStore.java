@@ -206,6 +206,30 @@ public record PostgresHistoryStore(Connection connection) implements HistoryStor
   }
 
   @Override
+  public Map<Integer, VersionVector> readBaselines() throws SQLException {
+    Map<Integer, VersionVector> baselines = new TreeMap<>();
+    Sql.forEachRow(
+        connection,
+        "SELECT peer_id, encoded FROM rowship.link_baseline",
+        row -> baselines.put(row.getInt(1), VersionVectorStore.decode(row.getBytes(2))));
+    return baselines;
+  }
+
+  @Override
+  public void writeBaseline(int peerId, VersionVector baseline) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.link_baseline VALUES (?, ?) ON CONFLICT (peer_id) DO UPDATE SET encoded = excluded.encoded",
+        peerId,
+        VersionVectorStore.encode(baseline));
+  }
+
+  @Override
+  public void deleteBaseline(int peerId) throws SQLException {
+    Sql.update(connection, "DELETE FROM rowship.link_baseline WHERE peer_id = ?", peerId);
+  }
+
+  @Override
   public List<Request> readRequests(int peerId) throws SQLException {
     return Sql.query(
         connection,

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import org.rowship.core.shipping.History.Sample;
 import org.rowship.storage.log.LogEntry;
-import org.rowship.storage.log.SegmentStore;
+import org.rowship.storage.log.SegmentLog;
 
 /** Keeps samples of deleted segments, so that a link that broke long ago can still be checked. */
-public record SampleArchive(int officeId, SegmentStore segments) {
+public record SampleArchive(int officeId, SegmentLog log) {
   /** More segments than are in flight when a link breaks. */
   private static final int OWN_SAMPLE_COUNT = 4096;
 
@@ -43,7 +43,7 @@ public record SampleArchive(int officeId, SegmentStore segments) {
       return;
     }
     for (long position : positions) {
-      archiveEntry(store, segments.readEntries(channel, position - 1, 1, 1).get(0));
+      archiveEntry(store, log.getStore().readEntries(channel, position - 1, 1, 1).get(0));
     }
     List<Long> archived = List.copyOf(store.readArchive(channel).descendingKeySet());
     if (archived.size() > SampleSelector.SAMPLE_COUNT) {
@@ -57,7 +57,7 @@ public record SampleArchive(int officeId, SegmentStore segments) {
     NavigableMap<Long, Sample> archived = store.readArchive(officeId).tailMap(peerPosition, false);
     long position = peerPosition;
     for (int count = archived.size(); count < OWN_SAMPLE_COUNT; count++) {
-      List<LogEntry> next = segments.readEntries(officeId, position, 1, 1);
+      List<LogEntry> next = log.getStore().readEntries(officeId, position, 1, 1);
       if (next.isEmpty() || next.get(0).end().position() > endPosition) {
         return;
       }
@@ -67,9 +67,9 @@ public record SampleArchive(int officeId, SegmentStore segments) {
   }
 
   private void archiveEntry(HistoryStore store, LogEntry entry) throws SQLException {
-    if (!entry.segment().counters().isEmpty()) {
-      store.insertSample(
-          entry.end().position(), HistorySamples.createSample(segments, entry.segment()));
+    Sample sample = HistorySamples.createSample(log, entry.segment());
+    if (sample != null) {
+      store.insertSample(entry.end().position(), sample);
     }
   }
 }

@@ -32,8 +32,14 @@ final class SampleSelector {
 
   /**
    * Samples from where the log of the peer with {@code peerOrigin} ends in each of {@code origins}.
+   *
+   * @param requestedIds the IDs by which the peer has asked for them, if this office had those
    */
-  private record OlderSamples(long peerOrigin, Set<Long> origins, List<History.Sample> samples) {}
+  private record OlderSamples(
+      long peerOrigin,
+      Set<Long> origins,
+      VersionVector requestedIds,
+      List<History.Sample> samples) {}
 
   /** Has the last two for each peer, because two copies of it can connect in turn. */
   private final Map<Integer, List<OlderSamples>> olderSamples = new ConcurrentHashMap<>();
@@ -56,7 +62,8 @@ final class SampleSelector {
 
   List<History.Sample> findLoggedSamples(int channel, VersionVector candidates)
       throws SQLException {
-    List<History.Sample> samples = findSamples(channel, candidates);
+    // A segment that was only partly new can have another history's changes under known IDs.
+    List<History.Sample> samples = findSamples(channel, candidates.subtract(log.getLogStart()));
     context.readArchivedSamples(channel).stream()
         .filter(sample -> candidates.contains(sample.id()))
         .forEach(samples::add);
@@ -81,8 +88,9 @@ final class SampleSelector {
       throws SQLException {
     List<History.Sample> samples = new ArrayList<>();
     for (Map.Entry<Long, Segment> entry : readSegments(channel, Long.MAX_VALUE, segmentCount)) {
-      if (!entry.getValue().counters().isEmpty()) {
-        samples.add(HistorySamples.createSample(log.getStore(), entry.getValue()));
+      History.Sample sample = HistorySamples.createSample(log, entry.getValue());
+      if (sample != null) {
+        samples.add(sample);
       }
     }
     if (samples.size() < segmentCount) {
@@ -108,16 +116,17 @@ final class SampleSelector {
         known.intersect(expected).union(known.filterOffice(peerId)).subtract(hello.logged());
     Set<Long> origins = new HashSet<>(lost.asMap().keySet());
     origins.remove(hello.origin());
-    hello.history().samples().stream()
-        .map(History.Sample::id)
-        .filter(id -> id.getOfficeId() == peerId)
-        .forEach(id -> origins.add(id.origin()));
+    VersionVector requested =
+        HistorySamples.collectIds(hello.history().samples()).filterOffice(peerId);
+    origins.addAll(requested.asMap().keySet());
+    VersionVector requestedIds = requested.intersect(known);
     VersionVector candidates = known.intersect(hello.logged()).filterOrigins(origins::contains);
     List<OlderSamples> previous = olderSamples.getOrDefault(peerId, List.of());
     if (previous.stream()
         .anyMatch(
             older ->
                 older.peerOrigin() == hello.origin()
+                    && older.requestedIds().containsAll(requestedIds)
                     && older.origins().containsAll(candidates.asMap().keySet()))) {
       return;
     }
@@ -142,7 +151,8 @@ final class SampleSelector {
     olderSamples.put(
         peerId,
         Stream.concat(
-                Stream.of(new OlderSamples(hello.origin(), origins, samples)), previous.stream())
+                Stream.of(new OlderSamples(hello.origin(), origins, requestedIds, samples)),
+                previous.stream())
             .limit(2)
             .toList());
     if (!samples.isEmpty()) {

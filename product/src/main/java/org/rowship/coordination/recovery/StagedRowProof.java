@@ -7,20 +7,44 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.version.VersionVector;
 
 /**
  * Tries to prove the staged rows of an {@link UnprovenHistory} before they are published. Unlike
- * the handshake, it can wait for the head office, and asks all offices behind the neighbor.
+ * the handshake, it can wait for the head office, and asks all offices behind the neighbor. It also
+ * asks each other neighbor that has changes which this office had lost.
  */
-record StagedRowProof(HistoryContext context, SampleSelector selector) {
+final class StagedRowProof {
   /** An office may read a channel's whole log for its answer. */
   private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Throws {@link IOException} while the head office is behind {@code peerId} and offline. */
+  /** After the agent's start, each neighbor has this long to connect with its proof. */
+  private static final Duration NEIGHBOR_TIMEOUT = Duration.ofMinutes(1);
+
+  private final HistoryContext context;
+  private final SampleSelector selector;
+  private final long startedAtNanos;
+
+  /** Has an entry for each neighbor that has sent a hello. */
+  private final Map<Integer, VersionVector> provableByPeerId = new ConcurrentHashMap<>();
+
+  StagedRowProof(HistoryContext context, SampleSelector selector) {
+    this.context = context;
+    this.selector = selector;
+    startedAtNanos = context.ticker().read();
+  }
+
+  /** The peer has the history that went on after this office's changes {@code provable}. */
+  void recordHello(int peerId, VersionVector provable) {
+    provableByPeerId.merge(peerId, provable, VersionVector::union);
+  }
+
+  /** Throws {@link IOException} while it waits for an office that may have a proof. */
   void deleteProvenRows(int peerId)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     List<Sample> staged =
@@ -29,6 +53,10 @@ record StagedRowProof(HistoryContext context, SampleSelector selector) {
             .call(store -> store.readStagedSamples(peerId, SampleSelector.SAMPLE_COUNT));
     if (staged.isEmpty()) {
       return;
+    }
+    if (!provableByPeerId.keySet().containsAll(context.office().getNeighborIds())
+        && context.ticker().read() - startedAtNanos < NEIGHBOR_TIMEOUT.toNanos()) {
+      throw new IOException("a neighbor that may have history samples has not connected yet");
     }
     Set<Sample> remoteSamples = requestSamples(peerId, HistorySamples.collectIds(staged));
     Set<Sample> localSamples = new HashSet<>(staged);
@@ -45,7 +73,11 @@ record StagedRowProof(HistoryContext context, SampleSelector selector) {
     context.stores().run(store -> store.deleteStagedRows(peerId, proven.build()));
   }
 
-  /** The offices in other directions may have got these IDs from this office, and prove nothing. */
+  /**
+   * Any other office may have got these IDs from this office, and proves nothing. Nor does an
+   * office beside the one that has made a change, because it can have the other history than the
+   * peer.
+   */
   private Set<Sample> requestSamples(int peerId, VersionVector stagedIds)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     RemoteSamples remote = new RemoteSamples(context);
@@ -60,7 +92,22 @@ record StagedRowProof(HistoryContext context, SampleSelector selector) {
     Set<Sample> samples = new HashSet<>();
     for (VersionVector candidates : List.of(stagedIds, unproven)) {
       samples.addAll(
-          remote.requestSamples(Maps.toMap(reachableIds, unused -> candidates), SEARCH_TIMEOUT));
+          remote.requestSamples(
+              Maps.toMap(
+                  reachableIds,
+                  id ->
+                      id == peerId
+                          ? candidates
+                          : candidates.filterOffices(
+                              author -> author == id || !officeIds.contains(author))),
+              SEARCH_TIMEOUT));
+      for (int otherId : context.office().getConnectedIds()) {
+        VersionVector provable =
+            candidates.intersect(provableByPeerId.getOrDefault(otherId, VersionVector.EMPTY));
+        if (otherId != peerId) {
+          samples.addAll(remote.requestSamples(Map.of(otherId, provable), SEARCH_TIMEOUT));
+        }
+      }
     }
     return samples;
   }

@@ -19,9 +19,19 @@ import org.rowship.core.version.VersionVector;
  *     asks for older samples of its origin
  * @param movedOfficeIds the offices whose moves the sender knows, and the neighbor has not
  *     acknowledged. Format 3 reads them as origins, and ignores each but its own
+ * @param unacknowledged the sender's own changes that the neighbor has never acknowledged
+ * @param pendingClaims the neighbor's own changes that the sender lacks, and that its other
+ *     neighbors claim
  */
-public record History(List<Sample> samples, List<Integer> movedOfficeIds) {
-  public static final History EMPTY = new History(List.of(), List.of());
+public record History(
+    List<Sample> samples,
+    List<Integer> movedOfficeIds,
+    VersionVector unacknowledged,
+    VersionVector pendingClaims) {
+  public static final History EMPTY =
+      new History(List.of(), List.of(), VersionVector.EMPTY, VersionVector.EMPTY);
+
+  private static final int VECTOR_COUNT = 2;
 
   /** A change ID with the edit time of its change, or with {@link #CLOSED_GAP}. */
   public record Sample(ChangeId id, long editedAtMicros) {
@@ -82,8 +92,10 @@ public record History(List<Sample> samples, List<Integer> movedOfficeIds) {
     }
     output.writeUnsigned(movedOfficeIds.size());
     movedOfficeIds.forEach(output::writeUnsigned);
-    // Format 3 expects a further list, which it leaves empty too.
-    output.writeUnsigned(0);
+    // Format 3 sends no vectors, and ignores those of office 0.
+    output.writeUnsigned(VECTOR_COUNT);
+    output.writeUnsigned(Office.NONE).writeVersionVector(unacknowledged);
+    output.writeUnsigned(Office.NONE).writeVersionVector(pendingClaims);
   }
 
   static History decode(Decoder input) {
@@ -96,7 +108,12 @@ public record History(List<Sample> samples, List<Integer> movedOfficeIds) {
     for (int count = input.readCount("an office count"); count > 0; count--) {
       movedOfficeIds.add(input.readInt("an office ID", Office.MAX_ID));
     }
-    input.readInt("the length of an unused list", 0);
-    return new History(samples, movedOfficeIds);
+    VersionVector[] vectors = {VersionVector.EMPTY, VersionVector.EMPTY};
+    int vectorCount = input.readInt("a vector count", VECTOR_COUNT);
+    for (int index = 0; index < vectorCount; index++) {
+      input.readInt("a vector's office ID", Office.NONE);
+      vectors[index] = input.readVersionVector();
+    }
+    return new History(samples, movedOfficeIds, vectors[0], vectors[1]);
   }
 }

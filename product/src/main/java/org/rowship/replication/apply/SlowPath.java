@@ -138,6 +138,11 @@ public final class SlowPath {
       StoredRow row = requireNonNull(rows.get(change.key()));
       RowHeads heads = row.toHeads();
       merger.merge(change.key(), heads, isKnown);
+      if (heads.getHeads().isEmpty()) {
+        // Only a reused change ID lets each office replace all of the other's heads. Anti-entropy
+        // merges them.
+        continue;
+      }
       writer.addRow(row, heads);
       if (writer.getPromotedBytes() > RowPartitioner.MAX_GROUP_BYTES) {
         writer.write(schemaVersion);

@@ -25,6 +25,15 @@ public interface HistoryCheck {
   void checkHello(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException;
 
+  /** Throws {@link LinkException} if another link's hello has outdated this link's. */
+  void checkOpenLink(int peerId);
+
+  /** Records that both offices have accepted the other's hello, and have rows. */
+  void recordOpenedLink(int peerId) throws SQLException;
+
+  /** Follows the last frame of each link, also after a refused hello. */
+  void recordClosedLink(int peerId);
+
   /**
    * Throws {@link LinkException} if the handshake must be repeated, because a peer whose hello had
    * no rows has {@code received} this office's changes from another office.

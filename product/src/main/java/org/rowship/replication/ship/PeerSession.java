@@ -81,6 +81,7 @@ public final class PeerSession implements LinkListener {
   private VersionVector peerLogged = VersionVector.EMPTY;
   private boolean peerHasRows;
   private boolean isPeerCaughtUp;
+  private boolean isOpenRecorded;
 
   private long receivedFrameCount;
 
@@ -189,6 +190,7 @@ public final class PeerSession implements LinkListener {
    */
   public boolean exchangeMessages() throws SQLException, InterruptedException, ExecutionException {
     Handlers current = Objects.requireNonNull(handlers);
+    local.historyCheck().checkOpenLink(link.getPeerId());
     long sliceEndNanos = ticker.read() + TIME_SLICE.toNanos();
     while (!inbox.isEmpty() && ticker.read() - sliceEndNanos < 0) {
       handleFrame(inbox.remove(), current.handshake(), current.receiver());
@@ -223,6 +225,7 @@ public final class PeerSession implements LinkListener {
     } finally {
       isClosed = true;
       local.log().unsubscribe(signal);
+      local.historyCheck().recordClosedLink(link.getPeerId());
       ended.countDown();
     }
   }
@@ -271,7 +274,8 @@ public final class PeerSession implements LinkListener {
     return started;
   }
 
-  private void handleMessage(Message message, long arrivedAtNanos, Shipper shipper) {
+  private void handleMessage(Message message, long arrivedAtNanos, Shipper shipper)
+      throws SQLException {
     if (message instanceof Message.Acknowledgement acknowledgement) {
       long nowNanos = ticker.read();
       frames
@@ -300,7 +304,7 @@ public final class PeerSession implements LinkListener {
     }
   }
 
-  private void recordProgress(Message.Progress progress, Shipper shipper) {
+  private void recordProgress(Message.Progress progress, Shipper shipper) throws SQLException {
     if (!peerHasRows && !shipper.hasSentSnapshot()) {
       local.historyCheck().checkFirstCopy(link.getPeerId(), progress.logged());
     }
@@ -315,6 +319,10 @@ public final class PeerSession implements LinkListener {
       peer.applied = peerLogged.subtract(progress.unapplied());
     }
     peerHasRows = progress.hasRows();
+    if (!isOpenRecorded && peerHasRows && local.applied().hasRows()) {
+      isOpenRecorded = true;
+      local.historyCheck().recordOpenedLink(link.getPeerId());
+    }
     recordCaughtUp(peerHasRows && progress.isCaughtUp(), shipper);
   }
 

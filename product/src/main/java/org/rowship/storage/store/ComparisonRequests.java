@@ -4,7 +4,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -86,19 +85,11 @@ public final class ComparisonRequests {
   }
 
   /**
-   * Returns the change IDs that a snapshot must not claim to a receiver that knows them. The merge
-   * would drop that office's heads under those IDs as ancestors of the snapshot's rows.
+   * Returns the change IDs that this office or a neighbor may claim without having the change. A
+   * snapshot's merge must not drop the heads under those IDs as ancestors of its rows.
    */
   public static VersionVector readDoubtfulClaims(Connection connection) throws SQLException {
-    // A head under any other unproven ID is a history sample, which the handshake has checked.
-    VersionVector.Builder discarded = new VersionVector.Builder();
-    Sql.forEachRow(
-        connection,
-        "SELECT encoded FROM rowship.own_history WHERE kind = 'DISCARDED'",
-        row -> discarded.add(new Decoder(row.getBytes(1)).readVersionVector()));
-    return readUnproven(connection)
-        .intersect(discarded.build())
-        .union(readUnion(connection, "hidden", "true"));
+    return readUnion(connection, "hidden", "true");
   }
 
   private static VersionVector readUnion(Connection connection, String expression, String condition)

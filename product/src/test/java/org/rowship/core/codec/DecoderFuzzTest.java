@@ -169,7 +169,9 @@ class DecoderFuzzTest {
     History history =
         new History(
             List.of(new History.Sample(new ChangeId(Samples.ORIGIN, 1), random.nextLong())),
-            List.of(3));
+            List.of(3),
+            Samples.createVersionVector(random),
+            Samples.createVersionVector(random));
     return new Message.Hello(Samples.ORIGIN, true, VersionVector.EMPTY, Map.of(), history);
   }
 
