@@ -1,6 +1,7 @@
 package org.rowship.replication.constraint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ class ConstraintIT {
       CREATE FUNCTION fold(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower($1);
       CREATE UNIQUE INDEX ON cargo (fold(code));
       CREATE TABLE scan (id int PRIMARY KEY, account_id int REFERENCES account, position int UNIQUE DEFERRABLE, image text);
+      CREATE TABLE berth (id int PRIMARY KEY, position int UNIQUE);
       CREATE TABLE plain (id int PRIMARY KEY, note text);
       CREATE TABLE rate (id bigint PRIMARY KEY, code text UNIQUE);
       CREATE TABLE tariff (id int PRIMARY KEY, code text UNIQUE, note text);
@@ -56,6 +58,7 @@ class ConstraintIT {
           "parcel",
           "shipment",
           "plain",
+          "berth",
           "cargo",
           "scan",
           "tariff");
@@ -192,8 +195,16 @@ class ConstraintIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"stop", "scan"})
+  @ValueSource(strings = {"stop", "scan", "berth"})
   void deferrableDuplicateWaitsForAnOpenTransaction(String table) throws Exception {
+    if (table.equals("berth")) {
+      String change =
+          "ALTER TABLE berth DROP CONSTRAINT berth_position_key, ADD UNIQUE (position) DEFERRABLE";
+      assertThatThrownBy(() -> cluster.execute("head", change))
+          .hasMessageContaining("schema apply");
+      cluster.applyMigration(change, "--allow-constraints").assertSuccess();
+      waitUntilChecked();
+    }
     try (Connection connection = cluster.connect("head")) {
       connection.setAutoCommit(false);
       Sql.execute(connection, "INSERT INTO " + table + " (id, position) VALUES (551, 550)");
