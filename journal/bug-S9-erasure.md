@@ -13,3 +13,10 @@ Found by the testers of operator tools and of the network.
 The tester of operations then found a customer's value of a dropped column in `rowship.discarded_value`, which nothing expires. The
 runbook now deletes the key's entries, parts and other offices' copies included, and that delete replicates. Deleting them with the row
 was rejected: an ordinary delete would destroy the only copy of an offline edit. `ErasureIT` has this too.
+
+## A superseded loser that only one office has
+
+A run under load left an earlier version of the winner at a hub. The hub had applied the winner's three edits in separate batches, so it logged the first as a
+loser, which the head office never had. The runbook's step for each office covers that, but nothing else ever deleted such an entry. A superseded concurrent
+edit now expires with the last conflict of its row, which every office has. Repairs and evictions are in another table and are not affected.
+`ErasureIT` has it. The cost is one partial index.

@@ -31,4 +31,5 @@ open loser, which is the causal truth, but the trigger would have to maintain th
 while the table has losers. Beside 1,000 losers, such a single update rose from 37 to 48 µs, and a bulk update from 13.5 to 14.1 µs a row (best of 4 loops, two runs, on a busy
 machine). A first version tested only whether the table had any loser, and then started the large statement for each row: 71 µs.
 
-**Test.** `ApplicationConflictIT.staleSaveIsLoggedUnderACounterAndRefusedByTheRecipes`.
+**Test.** `ApplicationConflictIT.staleSaveIsLoggedUnderACounterAndRefusedByTheRecipes`. One run with Hibernate 6.6.13 gave the same results:
+the counter's stale save passed and its winner was logged, and both recipes raised `OptimisticLockException`.

@@ -17,6 +17,7 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Segment;
+import org.rowship.operations.conflict.ConflictRetention;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -63,6 +64,16 @@ class ErasureIT {
     cluster.execute("head", "DELETE FROM customer WHERE id = 1");
     cluster.executeAsAdmin("hub-1", readRunbookStatements("DELETE FROM rowship.discarded_entry"));
     cluster.waitUntilConverged();
+    // Nobody resolves the superseded loser before it expires with its row's conflict.
+    try (Connection head = cluster.connectAsAdmin("head")) {
+      Sql.execute(head, "BEGIN; UPDATE rowship.retention SET resolved_conflict_age = '0'");
+      ConflictRetention.deleteResolvedConflicts(head);
+      assertThat(
+              Sql.queryLong(
+                  head, "SELECT count(*) FROM rowship.conflict WHERE row_key = '{\"id\": 1}'"))
+          .isZero();
+      Sql.execute(head, "ROLLBACK");
+    }
     for (String office : cluster.getOfficeNames()) {
       cluster.executeAsAdmin(office, readRunbookStatements("UPDATE rowship.retention"));
     }

@@ -35,11 +35,10 @@ final class RetiredHolders {
   }
 
   static Set<Integer> getRetiredIds(Topology topology) {
-    return getRetiredIds(topology.offices());
-  }
-
-  static Set<Integer> getRetiredIds(List<Office> offices) {
-    return offices.stream().filter(Office::retired).map(Office::id).collect(Collectors.toSet());
+    return topology.offices().stream()
+        .filter(Office::retired)
+        .map(Office::id)
+        .collect(Collectors.toSet());
   }
 
   /** Runs at the head office, while its tokens are not suspended. */

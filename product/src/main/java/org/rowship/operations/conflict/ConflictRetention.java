@@ -13,16 +13,32 @@ public final class ConflictRetention {
   /**
    * A head stays if its row is protected, because a snapshot transfer relies on a winner's version
    * being the row's highest. The expired resolutions drive the join, so the log is never scanned.
+   *
+   * <p>Superseded losers differ between offices, so no resolution at another office names them.
+   * They expire with their row's last head. A withdrawn duplicate, which has the time epoch, takes
+   * none along.
    */
   private static final String DELETE =
       """
+      WITH expired AS NOT MATERIALIZED (
+        SELECT * FROM rowship.resolution WHERE resolved_at < now() - (SELECT resolved_conflict_age FROM rowship.retention)),
+      deleted AS (
+        DELETE FROM rowship.conflict_entry WHERE ctid = ANY (ARRAY(
+          SELECT e.ctid FROM expired r, LATERAL (
+            SELECT ctid FROM rowship.conflict_entry
+            WHERE conflict_id = r.conflict_id AND (NOT is_head OR (is_reported AND token_holder = 0))
+            FOR UPDATE SKIP LOCKED) e
+          LIMIT 100000))
+        RETURNING conflict_id, table_id, key, is_head)
       DELETE FROM rowship.conflict_entry WHERE ctid = ANY (ARRAY(
-        SELECT e.ctid FROM rowship.resolution r, LATERAL (
-          SELECT ctid FROM rowship.conflict_entry
-          WHERE conflict_id = r.conflict_id AND (NOT is_head OR (is_reported AND token_holder = 0))
-          FOR UPDATE SKIP LOCKED) e
-        WHERE r.resolved_at < now() - (SELECT resolved_conflict_age FROM rowship.retention)
-        LIMIT 100000))
+        SELECT s.ctid FROM deleted d, LATERAL (
+          SELECT ctid FROM rowship.conflict_entry s WHERE (s.table_id, s.key) = (d.table_id, d.key) AND NOT s.is_head
+            AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = s.conflict_id OFFSET 0)
+            AND EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = d.conflict_id AND r.resolved_at <> 'epoch' OFFSET 0)
+            AND NOT EXISTS (SELECT FROM rowship.conflict_entry h WHERE (h.table_id, h.key) = (d.table_id, d.key) AND h.is_head
+              AND NOT EXISTS (SELECT FROM expired r WHERE r.conflict_id = h.conflict_id OFFSET 0) OFFSET 0)
+          FOR UPDATE SKIP LOCKED) s
+        WHERE d.is_head))
       """;
 
   /** An open violation describes the rows as they are, so it stays until they change. */
