@@ -19,9 +19,10 @@ class PausedAgentIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\ndepot: {id: 2, parent: head}\nother: {id: 3, parent: head}",
-              "item: {}\nrate: {token: true}\nscan: {}",
+              "item: {}\nrate: {token: true}\nscan: {}\nnote: {}",
               """
               CREATE TABLE item (id int PRIMARY KEY, value text);
+              CREATE TABLE note (id int PRIMARY KEY, value text);
               CREATE TABLE hold (); GRANT SELECT ON hold TO PUBLIC;
               CREATE FUNCTION await_release() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
                 WHILE EXISTS (TABLE public.hold) LOOP PERFORM pg_sleep(0.1); END LOOP;
@@ -41,16 +42,19 @@ class PausedAgentIT {
               ALTER TABLE scan ENABLE REPLICA TRIGGER await_release, ENABLE REPLICA TRIGGER fill_socket
               """)
           .withSeed(
-              "INSERT INTO item VALUES (1, 'seed'), (2, 'seed'); INSERT INTO rate VALUES (1)");
+              "INSERT INTO item VALUES (1, 'seed'), (2, 'seed'); INSERT INTO rate VALUES (1); INSERT INTO note VALUES (1)");
 
   @Test
   void pausedAgentReleasesItsRows() throws Exception {
     cluster.waitUntilConverged();
     cluster.execute("depot", "INSERT INTO hold DEFAULT VALUES");
-    cluster.execute("head", "UPDATE item SET value = 'first' WHERE id = 1");
+    // The row of note orders the two batches. A shared row of item would delay the second's start.
+    String update =
+        "BEGIN; UPDATE note SET value = '%s'; UPDATE item SET value = '%1$s' WHERE id = %s; COMMIT";
+    cluster.execute("head", update.formatted("first", 1));
     waitForSession("wait_event = 'PgSleep'");
     cluster.waitUntilValue("other", "SELECT value FROM item WHERE id = 1", "first");
-    cluster.execute("other", "UPDATE item SET value = 'second'");
+    cluster.execute("other", update.formatted("second", 2));
     // This batch of the running agent waits for the first one beyond the server's timeout.
     waitForSession("state = 'idle in transaction' AND now() - xact_start > '50 s'");
 
@@ -63,7 +67,8 @@ class PausedAgentIT {
     }
     cluster.waitUntilConverged();
     assertThat(cluster.queryStrings("depot", "SELECT value FROM item ORDER BY id"))
-        .containsExactly("second", "second");
+        .containsExactly("first", "second");
+    assertThat(cluster.queryString("depot", "SELECT value FROM note")).isEqualTo("second");
   }
 
   /** The head office is paused in a token transfer, and the depot while a statement sends to it. */
