@@ -12,7 +12,8 @@ row any more, so it returns, and a removed group membership is back.
 This is an observed-remove set: a duplicate that the deleting office had not received survives, like any concurrent insert.
 
 The catalog cannot prove that a key has no meaning. Two cars with one parking slot also differ only in their keys, and the second must return. So the rule needs a
-generated or UUID key, or a unique constraint on several columns, which covers keys that an ORM draws itself. A wrong guess deletes a row that was an open conflict
+generated or UUID key, or a unique combination of foreign key columns, which covers link tables whose keys an ORM draws itself. A first version accepted any
+unique constraint on several columns, and deleted the rows that `ConstraintIT` and `CollisionRecoveryIT` expect to return. A wrong guess deletes a row that was an open conflict
 already, and every office logs it. Rows that differ in any value, such as a creation time, still return.
 
 **Cost.** Other tables pay for one constant condition in a `DELETE`. A table with such a key pays for one index probe, and one more for each row while it has evictions.

@@ -2,15 +2,17 @@
 -- would return when the other is deleted. So a delete also deletes the evicted duplicates that its office has.
 
 -- Returns whether the table's key is one column that is no part of a row's meaning, beside another unique or exclusion constraint.
--- That is a generated key, a UUID, or a key beside a unique combination of columns.
+-- That is a generated key, a UUID, or the key of a table with a unique combination of foreign key columns.
 CREATE OR REPLACE FUNCTION rowship.query_surrogate_key(relation regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  referencing_columns smallint[] := ARRAY(SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = relation AND contype = 'f');
 BEGIN
   RETURN EXISTS (
     SELECT FROM pg_index k JOIN pg_attribute a ON (a.attrelid, a.attnum) = (k.indrelid, k.indkey[0])
       JOIN pg_index u ON u.indrelid = k.indrelid AND NOT u.indisprimary AND (u.indisunique OR u.indisexclusion)
-    WHERE k.indrelid = relation AND k.indisprimary AND k.indnkeyatts = 1
-      AND (a.atthasdef OR a.attidentity <> '' OR a.atttypid = 'uuid'::regtype OR u.indnkeyatts > 1)
-      AND NOT EXISTS (SELECT FROM pg_constraint c WHERE c.conrelid = relation AND c.contype = 'f' AND a.attnum = ANY (c.conkey)));
+    WHERE k.indrelid = relation AND k.indisprimary AND k.indnkeyatts = 1 AND a.attnum <> ALL (referencing_columns)
+      AND (a.atthasdef OR a.attidentity <> '' OR a.atttypid = 'uuid'::regtype
+        OR u.indnkeyatts > 1 AND u.indkey[0:u.indnkeyatts - 1] <@ referencing_columns));
 END $$;
 
 -- A trigger's plan evaluates it once, like rowship.has_replica_triggers.

@@ -18,7 +18,7 @@ class ApplicationConflictIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}\nuser_group: {}\nparking: {}\nshipment: {}",
+              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}\nuser_group: {}\nparking: {}\nrole: {}\nrole_link: {}\nshipment: {}",
               """
               CREATE TABLE plain (id int, site int, note text, PRIMARY KEY (id, site));
               CREATE TABLE indexed (LIKE plain INCLUDING ALL, UNIQUE (id));
@@ -27,6 +27,8 @@ class ApplicationConflictIT {
               CREATE TABLE partitioned_high PARTITION OF partitioned DEFAULT;
               CREATE TABLE label (name text, printed_at timestamptz, PRIMARY KEY (name, printed_at));
               CREATE TABLE user_group (id bigserial PRIMARY KEY, user_id int, group_id int, note text, UNIQUE (user_id, group_id));
+              CREATE TABLE role (id int PRIMARY KEY);
+              CREATE TABLE role_link (id int PRIMARY KEY, parent_id int REFERENCES role, child_id int REFERENCES role, UNIQUE (parent_id, child_id));
               CREATE TABLE parking (plate text PRIMARY KEY, slot int UNIQUE);
               CREATE TABLE shipment (id int PRIMARY KEY, revision int, saved_at timestamptz, status text, address text, ratio float8);
               """)
@@ -34,6 +36,7 @@ class ApplicationConflictIT {
               """
               INSERT INTO plain SELECT generate_series(1, 6), 1;
               INSERT INTO indexed TABLE plain;
+              INSERT INTO role VALUES (1), (2);
               INSERT INTO shipment SELECT generate_series(1, 5), 0, now(), 'new', 'dock 0', 1;
               INSERT INTO partitioned TABLE plain;
               INSERT INTO label VALUES ('a', '2027-01-01 00:00+00'), ('b', '2027-01-01 00:00+00');
@@ -125,6 +128,15 @@ class ApplicationConflictIT {
         "1 resolved winner",
         "2 resolved winner",
         "4 resolved loser");
+  }
+
+  @Test
+  void deletingALinkWhoseKeyTheApplicationDrawsDeletesItsEvictedDuplicate() throws Exception {
+    String insert = "INSERT INTO role_link VALUES (rowship.get_office_id(), 1, 2)";
+    editConcurrently(cluster, insert, insert);
+    cluster.execute("head", "DELETE FROM role_link");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT count(*) FROM role_link", "0");
   }
 
   /**

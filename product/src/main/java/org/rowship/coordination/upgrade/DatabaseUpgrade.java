@@ -198,10 +198,10 @@ public final class DatabaseUpgrade {
         table.isInternal() && !hasFormat1Triggers ? "SHARE ROW EXCLUSIVE" : "ACCESS EXCLUSIVE";
     Sql.execute(connection, "LOCK TABLE %s IN %s MODE".formatted(table.name(), lockMode));
     new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
+    new TombstoneTable(table.schemaVersion()).addNewKeyColumn(connection);
     if (hasFormat1Triggers) {
       CaptureUpgrade.upgradeTable(connection, table);
     }
-    new TombstoneTable(table.schemaVersion()).addNewKeyColumn(connection);
     CaptureTriggers.install(connection, table, officeId);
     AgentRole.grantAccess(connection, table.name());
     // The upgrade changes no partitions or indexes, so it accepts no change that a refused command
