@@ -21,13 +21,17 @@ move the samples. So the checker excuses a change exactly if the office that del
 | A relayed snapshot was stored without its chunks, and offered forever | 1 of 2,400 | `SnapshotSender` ignores such a header |
 | An office halted after a backend's crash | 1 of 400 | The model was wrong: production flushes a closed gap before it ships it |
 
-The planted `IGNORE_MOVES_BESIDE_MARK` is M1's condition, and fails 3 of 200 runs of the `MOVES` schedule.
+The planted `IGNORE_MOVES_BESIDE_MARK` is M1's condition, and fails 8 of 200 runs of the `MOVES` schedule. Only 1 of 400 runs
+went on to publish a false conflict, because another office usually had a sample. So staging an acknowledged change is a violation too, while no write was lost.
 
 ## X4
 
 X4 was one report of a hub's edits that became superseded conflicts after its restore. A false `superseded` entry needs an ancestor that is kept as a
 loser. The history checks did that in one place: a snapshot omitted unproven IDs from its coverage, which is also M1's fourth step. That code is
 gone, because the receiver now stages those rows instead. It was never shown to be X4's cause.
+
+A run of `torture` with 5 offices, 100 s and 300 edits/s restored each office once, among 31 cuts, kills, expired logs and moves. It had no violation. Three
+last edits of backups became unproven conflicts, which its checker allows. The case `hub_restore_under_load` passed once more.
 
 ## Cost
 

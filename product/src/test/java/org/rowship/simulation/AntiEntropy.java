@@ -63,6 +63,9 @@ record AntiEntropy(Agent agent, Network network) {
         && !tryRepairRows(network.getAgent(peerId))) {
       return false;
     }
+    store.findRequests(peerId).values().stream()
+        .flatMap(request -> request.stagedRows().stream())
+        .forEach(agent.server.environment.history()::checkStaging);
     try {
       agent.historyGuard.deleteProvenRows(peerId);
     } catch (IOException e) {

@@ -180,6 +180,14 @@ final class History {
         () -> staged.id() + " is published as a conflict");
   }
 
+  /** Only a later sample keeps {@code staged} from becoming a conflict, and it can be gone. */
+  void checkStaging(Change staged) {
+    check(
+        Promise.NO_FALSE_CONFLICT,
+        !lostByOfficeId.isEmpty() || ambiguousIds.contains(staged.id()),
+        () -> staged.id() + " is staged, although it is acknowledged and no write was lost");
+  }
+
   void checkSilence(boolean isSilent) {
     check(Promise.NO_ECHO, isSilent, () -> "the healed network keeps sending");
   }
