@@ -19,7 +19,8 @@ would be delivered again. Comparing the values too: that misses a statement that
 **Cost.** `verify --repair` without `--source` scans each table twice. Anti-entropy delivers a lost insert in a second pass over its
 table. If two neighbors have each lost another seeded row, that looks like a changed key, and it only warns.
 
-**Limit.** Once the old key is edited or deleted elsewhere, nothing distinguishes the moved row from a lost insert. The case is `changed_key_spreads`.
+**Limit.** Once the old key is edited or deleted elsewhere, no stored head distinguishes the moved row from a lost insert. Release 0.4.0 built
+the first option below; see [absent bases](absent-bases.md).
 
 No comparison can decide it, because no stamp names its key. Let office A have row 99 with change `c`, let B know `c` and lack it, and let both have
 the same edit of row 1. Either A moved row 1 to 99 before that edit, or `c` inserted row 99 and B lost it. The stored heads are the same, since the edit has

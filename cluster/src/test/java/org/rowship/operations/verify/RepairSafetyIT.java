@@ -18,6 +18,7 @@ import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A repair or a snapshot transfer copies no damage and no incomplete view of a table. */
 class RepairSafetyIT {
@@ -54,6 +55,36 @@ class RepairSafetyIT {
     cluster.runCommand("verify", "--repair", "--source", "head").assertSuccess();
     assertThat(cluster.queryString("depot-1", "SELECT count(*) || ' ' || max(id) FROM item"))
         .isEqualTo("3000 2999");
+  }
+
+  /** Rows 2600 to 2602 are seeded, and row 2603 is edited. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2600 | head    | UPDATE item SET name = 'later' WHERE id = 2600
+          2601 | head    | DELETE FROM item WHERE id = 2601
+          2602 | depot-1 | INSERT INTO item VALUES (2602, 'later')
+          2603 | head    | UPDATE item SET name = 'later' WHERE id = 2603
+          """)
+  void leavesChangedKeyToOperatorAfterEditOfOldKey(int id, String office, String edit) throws Exception {
+    cluster.execute("head", "UPDATE item SET name = 'edited' WHERE id = 2603");
+    cluster.waitUntilConverged();
+    cluster.executeAsAdmin("depot-1", WITHOUT_CAPTURE + "UPDATE public.item SET id = 9999 WHERE id = " + id);
+    cluster.execute(office, edit);
+
+    AntiEntropyIT.compareCopies(cluster);
+    assertThat(cluster.runCommand("verify", "--repair").assertFailure("Differing rows:").stdout())
+        .contains("key seems to have been changed", "--source");
+
+    assertThat(cluster.queryLong("hub-1", "SELECT max(id) FROM item")).isEqualTo(2999);
+    cluster.runCommand("verify", "--repair", "--source", "head").assertSuccess();
+    assertThat(cluster.queryLong("depot-1", "SELECT max(id) FROM item")).isEqualTo(2999);
+    AntiEntropyIT.compareCopies(cluster);
+    assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM rowship.absent_base")).isZero();
+    cluster.execute("head", "INSERT INTO item VALUES (%d) ON CONFLICT DO NOTHING".formatted(id));
+    cluster.waitUntilConverged();
   }
 
   /** Row 2500 is seeded, and row 2501 is edited. */

@@ -52,6 +52,18 @@ public final class RowHeads {
   }
 
   /**
+   * Returns whether the base of {@code change} was applied, but this row has neither that base nor
+   * a head that can be its successor. Call it before {@link #applyChange}.
+   */
+  public boolean lacksKnownBase(Change change, Predicate<ChangeId> isKnown) {
+    return !change.base().equals(ChangeId.NONE)
+        && !hasHead(change.base())
+        && heads.values().stream()
+            .allMatch(head -> head.stamp().version() < change.stamp().version())
+        && isKnown.test(change.base());
+  }
+
+  /**
    * Merges the same row from a snapshot transfer. A head survives unless the other side knows it,
    * or a successor of it, and does not have it as a head.
    */

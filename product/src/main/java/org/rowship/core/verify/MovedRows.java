@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.rowship.core.version.VersionVector;
 
 /**
  * Finds the rows of one table whose keys were changed behind the triggers. By one key alone, such a
@@ -43,6 +44,15 @@ public final class MovedRows {
         || containsAnyRow(new Side(officeId, false), findUnmatchedRows(reference, copy));
   }
 
+  /**
+   * Returns whether {@code other} lacks a row of {@code holder} that is one of its office's {@code
+   * absentBases}. That is the only evidence once an edit has replaced the row under its old key.
+   */
+  public static boolean hasAbsentBase(RowCopy holder, RowCopy other, VersionVector absentBases) {
+    return findUnmatchedRows(holder, other).stream()
+        .anyMatch(row -> absentBases.contains(row.toId()));
+  }
+
   public boolean isEmpty() {
     return rowsBySide.isEmpty();
   }
@@ -66,7 +76,7 @@ public final class MovedRows {
   }
 
   /**
-   * Returns the saved rows of {@code holder} that {@code other} lacks. The rows that a table had
+   * Returns the saved rows and losers of {@code holder} that {@code other} lacks. The rows that a table had
    * when it was added share one ID, so such a row does not count if {@code other} has a change that
    * may have replaced it. A seeded or adopted row replaces none.
    */
@@ -80,8 +90,8 @@ public final class MovedRows {
                 head ->
                     !head.toId().mayBeSeed()
                         && holder.digests().stream().noneMatch(head::namesSameChange));
-    return holder.digests().stream()
-        .filter(head -> head.role() == HeadDigest.Role.ROW && head.detail() != null)
+    return holder.getHeads().stream()
+        .filter(head -> head.role() != HeadDigest.Role.TOMBSTONE && head.detail() != null)
         .filter(head -> other.digests().stream().noneMatch(head::namesSameChange))
         .filter(head -> !head.toId().mayBeSeed() || !mayBeReplaced)
         .toList();

@@ -30,6 +30,7 @@ import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.Catalog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.rowship.storage.store.AbsentBases;
 
 /**
  * Compares this office's copy with each neighbor's in the background, when {@link ComparisonStore}
@@ -254,6 +255,9 @@ public final class AntiEntropy {
           ComparisonStore store = new ComparisonStore(connection);
           store.writeResult(peerId, result);
           store.completeRequests(run.neighbor);
+          if (result.differences().isEmpty()) {
+            AbsentBases.deleteEntries(connection, run.neighbor.absentBaseEntryIds());
+          }
         });
     runs.remove(peerId);
     if (!result.equals(run.neighbor.lastResult())) {

@@ -21,7 +21,8 @@ record ComparisonStore(Connection connection) {
           OR (c.origin, c.format_version) IS DISTINCT FROM (rowship.get_origin(), s.format_version)
           OR now() - c.completed_at > least(a.run_interval, CASE WHEN c.differences <> '{}' THEN interval '1 minute' END)
             * CASE WHEN peer_id = ? THEN 1 ELSE 1.25 END)),
-        r.request_ids, extract(epoch FROM now() - c.completed_at)::bigint, c.differing_row_count, coalesce(c.differences, '{}')
+        r.request_ids, extract(epoch FROM now() - c.completed_at)::bigint, c.differing_row_count, coalesce(c.differences, '{}'),
+        ARRAY(SELECT entry_id FROM rowship.absent_base)
       FROM rowship.anti_entropy a, rowship.local_state s, unnest(?::int[]) p (peer_id) LEFT JOIN rowship.comparison c USING (peer_id),
         LATERAL (SELECT coalesce(bool_or(is_urgent), false) AS is_urgent, coalesce(array_agg(request_id), '{}') AS request_ids
           FROM rowship.comparison_request q WHERE q.peer_id = p.peer_id) r
@@ -36,7 +37,8 @@ record ComparisonStore(Connection connection) {
       boolean isDue,
       List<Long> requestIds,
       @Nullable Long ageSeconds,
-      Result lastResult) {}
+      Result lastResult,
+      List<Long> absentBaseEntryIds) {}
 
   List<Neighbor> readNeighbors(List<Integer> neighborIds, int parentId) throws SQLException {
     return Sql.query(
@@ -49,7 +51,8 @@ record ComparisonStore(Connection connection) {
                 row.getBoolean(3),
                 List.of((Long[]) row.getArray(4).getArray()),
                 row.getObject(5, Long.class),
-                new Result(row.getLong(6), Sql.getStrings(row, 7))),
+                new Result(row.getLong(6), Sql.getStrings(row, 7)),
+ List.of((Long[]) row.getArray(8).getArray())),
         parentId,
         Ints.toArray(neighborIds));
   }

@@ -23,6 +23,7 @@ import org.rowship.operations.comparison.TableComparison;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.core.version.VersionVector;
 
 /**
  * One comparison of this office's copy with a neighbor's, which repairs both. It proceeds in steps
@@ -128,7 +129,7 @@ final class NeighborComparison {
     } else if (nextIndex != null) {
       cursor = new Cursor(start.tableId(), nextIndex, null, FIRST_RANGE_SIZE);
     } else {
-      finishPass(table);
+      finishPass(snapshots, table);
     }
   }
 
@@ -149,7 +150,7 @@ final class NeighborComparison {
     if (!isSmall) {
       cursor = new Cursor(table.tableId(), KeyRange.Index.ROWS, null, FIRST_RANGE_SIZE);
     } else if (compareRows(snapshots, table, new TableComparison(snapshots, null))) {
-      finishPass(table);
+      finishPass(snapshots, table);
     }
   }
 
@@ -160,7 +161,7 @@ final class NeighborComparison {
   private boolean compareRows(
       SnapshotSet snapshots, SchemaVersion table, TableComparison comparison)
       throws IOException, InterruptedException {
-    RangeRepair repair = new RangeRepair(snapshots, table.tableName(), getPass(table));
+    RangeRepair repair = new RangeRepair(snapshots, table, getPass(table));
     comparison.compareRows(table.tableId(), repair::repairRows);
     snapshots.requireAllOffices();
     hasStaleSnapshots = repair.hasRepairedRows();
@@ -173,14 +174,14 @@ final class NeighborComparison {
 
   private TablePass getPass(SchemaVersion table) {
     return passesByTableId.computeIfAbsent(
-        table.tableId(), id -> new TablePass(new MovedRows(), true));
+        table.tableId(), id -> new TablePass(new MovedRows(), true, VersionVector.EMPTY));
   }
 
-  private void finishPass(SchemaVersion table) {
+  private void finishPass(SnapshotSet snapshots, SchemaVersion table) {
     TablePass pass = getPass(table);
     cursor = null;
     if (pass.isFirst() && !pass.movedRows().isEmpty()) {
-      passesByTableId.put(table.tableId(), new TablePass(pass.movedRows(), false));
+      passesByTableId.put(table.tableId(), new TablePass(pass.movedRows(), false, snapshots.getUnion()));
     } else {
       passesByTableId.remove(table.tableId());
       completedTableIds.add(table.tableId());

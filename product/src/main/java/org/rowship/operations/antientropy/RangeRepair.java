@@ -15,6 +15,8 @@ import org.rowship.operations.comparison.SnapshotSet;
 import org.rowship.platform.routing.RpcException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.catalog.SchemaVersion;
 
 /**
  * Delivers to each of two offices the changes that it claims but lacks, and counts the other
@@ -25,7 +27,7 @@ final class RangeRepair {
   private static final int NAMED_KEY_COUNT = 3;
 
   private final SnapshotSet snapshots;
-  private final String tableName;
+  private final SchemaVersion table;
   private final TablePass pass;
   private final Office first;
   private final Office second;
@@ -34,10 +36,10 @@ final class RangeRepair {
   private boolean hasRepairedRows;
   private String remedy = "see 'rowship verify --repair --dry-run'";
 
-  RangeRepair(SnapshotSet snapshots, String tableName, TablePass pass) {
+  RangeRepair(SnapshotSet snapshots, SchemaVersion table, TablePass pass) {
     this.pass = pass;
     this.snapshots = snapshots;
-    this.tableName = tableName;
+    this.table = table;
     first = snapshots.getOffices().get(0);
     second = snapshots.getOffices().get(1);
   }
@@ -78,20 +80,27 @@ final class RangeRepair {
   String describeDifferences() throws IOException, InterruptedException {
     List<String> keys = snapshots.formatKeys(first, namedKeys);
     return "rows of %s differ between %s and %s, such as %s; %s"
-        .formatted(tableName, first.name(), second.name(), String.join(", ", keys), remedy);
+        .formatted(table.tableName(), first.name(), second.name(), String.join(", ", keys), remedy);
   }
 
   private void deliverChanges(List<RowDifference> differences, Office source, Office receiver)
       throws IOException, InterruptedException {
     Map<String, List<HeadDigest>> expected = new LinkedHashMap<>();
+    VersionVector absentBases = snapshots.getAbsentBases(source, table.tableId());
     for (RowDifference difference : differences) {
       RowCopy copy = Objects.requireNonNull(difference.copies().get(receiver));
-      if (copy.lacksChangeOf(Objects.requireNonNull(difference.copies().get(source)))) {
+      RowCopy sourceCopy = Objects.requireNonNull(difference.copies().get(source));
+      if (copy.lacksChangeOf(sourceCopy) && !MovedRows.hasAbsentBase(sourceCopy, copy, absentBases)) {
         expected.put(difference.key(), copy.digests());
       }
     }
     if (expected.isEmpty()) {
       return;
+    }
+    // A restore since the first pass can have destroyed some of the awaited changes.
+    VersionVector awaited = pass.awaitedChanges().intersect(snapshots.getUnion());
+    if (!snapshots.getSnapshot(source).versionVector().containsAll(awaited)) {
+      throw new IOException(source.name() + " has not applied the changes in transit yet");
     }
     try {
       int rowCount = snapshots.repairRows(source, receiver, expected, /* merges= */ true).size();
@@ -100,7 +109,7 @@ final class RangeRepair {
         LOG.warn(
             "anti-entropy repaired {} rows of {} at {} from {}",
             rowCount,
-            tableName,
+            table.tableName(),
             receiver.name(),
             source.name());
       }

@@ -36,6 +36,7 @@ import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.VisibleVersionVector;
+import org.rowship.storage.store.AbsentBases;
 
 /** One office's open snapshot, and the bucket sums of the table that was scanned last. */
 final class OfficeSnapshot {
@@ -64,6 +65,7 @@ final class OfficeSnapshot {
 
   private final boolean isBackground;
   private final VersionVector unproven;
+  private final Map<Integer, VersionVector> absentBases;
   private @Nullable HeadQueries queries;
   private boolean hasCursor;
 
@@ -87,6 +89,7 @@ final class OfficeSnapshot {
             ? cachedCatalog
             : CatalogReader.readCatalog(connection);
     unproven = ComparisonRequests.readUnproven(connection);
+    absentBases = AbsentBases.readBasesByTableId(connection);
     releaseLocks();
   }
 
@@ -132,7 +135,7 @@ final class OfficeSnapshot {
             .map(table -> new TableVersion(table.id(), table.name(), table.schemaVersion().id()))
             .toList(),
         new ComparisonProtocol.Extension(
-            checked.containsAll(versionVector), unproven, FormatVersion.CURRENT));
+            checked.containsAll(versionVector), unproven, FormatVersion.CURRENT, absentBases));
   }
 
   SchemaVersion getScannedSchemaVersion() {

@@ -188,6 +188,16 @@ public final class SnapshotSet implements AutoCloseable {
         && getChangesInTransit().isEmpty();
   }
 
+  /**
+   * Returns the changes that {@code office} did not find under their key. An unproven ID is
+   * omitted, because it can name two changes with different keys.
+   */
+  public VersionVector getAbsentBases(Office office, int tableId) {
+    Map<Integer, VersionVector> absentBases = getSnapshot(office).extension().absentBases();
+    VersionVector bases = absentBases == null ? null : absentBases.get(tableId);
+    return bases == null ? VersionVector.EMPTY : bases.subtract(getUnprovenChanges());
+  }
+
   private VersionVector getUnprovenChanges() {
     return getExtensions()
         .map(ComparisonProtocol.Extension::unproven)
@@ -206,7 +216,7 @@ public final class SnapshotSet implements AutoCloseable {
     return inTransit.build();
   }
 
-  private VersionVector getUnion() {
+  public VersionVector getUnion() {
     VersionVector.Builder union = new VersionVector.Builder();
     offices.forEach(office -> union.add(getVersionVector(office)));
     return union.build();

@@ -22,6 +22,7 @@ final class Repairer {
   private final @Nullable Office source;
   private final boolean isDryRun;
   private MovedRows movedRows = new MovedRows();
+  private int tableId;
   private long repairedCopyCount;
 
   /** A merge adds the saved changes that the receiver lacks, as anti-entropy does. */
@@ -41,6 +42,7 @@ final class Repairer {
 
   /** Must precede the repair of a table's rows. */
   void findMovedRows(int tableId) throws IOException, InterruptedException {
+    this.tableId = tableId;
     movedRows = new MovedRows();
     if (source == null) {
       new TableComparison(snapshots, null)
@@ -117,7 +119,8 @@ final class Repairer {
   private @Nullable String findAmbiguity(RowDifference difference, RowCopy majority) {
     for (Map.Entry<Office, RowCopy> entry : difference.copies().entrySet()) {
       Office office = entry.getKey();
-      if (movedRows.isMoved(office.id(), entry.getValue(), majority)) {
+      if (movedRows.isMoved(office.id(), entry.getValue(), majority)
+          || MovedRows.hasAbsentBase(entry.getValue(), majority, snapshots.getAbsentBases(office, tableId))) {
         return "its key seems to have been changed behind the triggers at " + office.name();
       }
     }

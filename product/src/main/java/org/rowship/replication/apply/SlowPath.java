@@ -20,6 +20,8 @@ import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.OutboxStore;
 import org.rowship.storage.store.RowPartitioner;
 import org.rowship.storage.store.WinnerReader;
+import org.rowship.storage.store.AbsentBases;
+import java.util.HashMap;
 
 /** Locks rows, reads their heads, lets the caller merge into them, and stores the result. */
 public final class SlowPath {
@@ -67,6 +69,7 @@ public final class SlowPath {
       ApplyTransaction transaction, List<Change> changes, Function<RowKey, List<Change>> newChanges)
       throws SQLException {
     VersionVector.Builder committed = new VersionVector.Builder();
+    Map<Integer, VersionVector.Builder> absentBasesByTableId = new HashMap<>();
     mergeRows(
         transaction,
         changes,
@@ -79,10 +82,18 @@ public final class SlowPath {
         (key, heads, isKnown) -> {
           for (Change change : newChanges.apply(key)) {
             if (!committed.getCounters(change.id().origin()).contains(change.id().counter())) {
+              if (heads.lacksKnownBase(change, isKnown)) {
+                absentBasesByTableId
+                    .computeIfAbsent(key.tableId(), unused -> new VersionVector.Builder())
+                    .add(VersionVector.of(change.base()));
+              }
               heads.applyChange(change, isKnown);
             }
           }
         });
+    for (Map.Entry<Integer, VersionVector.Builder> bases : absentBasesByTableId.entrySet()) {
+      AbsentBases.recordBases(transaction.getConnection(), bases.getKey(), bases.getValue().build());
+    }
   }
 
   /**
