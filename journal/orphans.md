@@ -22,7 +22,11 @@ A dump with an orphan restored without that key. [The first attempt](bug-W275-du
 
 An event trigger clears `pg_constraint.convalidated` in the transaction that creates the key or replicates its table. That
 takes no lock and keeps the key's OID and comment. Before PostgreSQL 18, a partitioned table cannot have a `NOT VALID` foreign
-key. Marking it only on 18 would make `join` fail for a child on 15, so such keys stay valid, and that part of W275 is open.
+key. Marking it only on 18 would make `join` fail for a child on 15, so such keys stay valid, and a restore can still omit one.
+
+`wait` then fails and prints the statement, as `status` and `doctor` do. Each office adds its partitioned tables' keys to its answer to the probe,
+and the command compares the offices that have run the same migration. Anti-entropy's stored result would not do: it is absent just after a
+restore, and outdated just after the remedy. The keys of plain tables are left out, since hundreds of them would cross each link in each probe.
 
 `table remove` and `uninstall` validate the keys again, which scans the referencing table. They cannot tell whether a key was
 `NOT VALID` before.

@@ -28,14 +28,27 @@ public record Backups(TestCluster cluster, String office) {
 
   /** Replaces the database inside the running server. The agent is stopped first. */
   public void restoreDump(Path dump) throws IOException, SQLException {
-    restoreDump(
-        dump,
-        cluster.queryString(
-            office, "SELECT datdba::regrole FROM pg_database WHERE datname = current_database()"));
+    restoreDump(dump, readOwner());
   }
 
   /** Restores into an empty database that belongs to {@code owner}. */
   public void restoreDump(Path dump, String owner) throws IOException, SQLException {
+    recreateDatabase(owner);
+    runTool("pg_restore", "--exit-on-error", dump.toString());
+  }
+
+  /** Runs all statements of {@code dump}, and then throws if any has failed. */
+  public void restoreDumpDespiteErrors(Path dump) throws IOException, SQLException {
+    recreateDatabase(readOwner());
+    runTool("pg_restore", dump.toString());
+  }
+
+  private String readOwner() throws SQLException {
+    return cluster.queryString(
+        office, "SELECT datdba::regrole FROM pg_database WHERE datname = current_database()");
+  }
+
+  private void recreateDatabase(String owner) throws IOException, SQLException {
     cluster.kill(office, ProcessKind.AGENT);
     String url = getServer().getAdminUrl();
     String name = URI.create(url).getPath().substring(1);
@@ -45,7 +58,6 @@ public record Backups(TestCluster cluster, String office) {
       Sql.execute(connection, "DROP DATABASE " + name + " WITH (FORCE)");
       Sql.execute(connection, "CREATE DATABASE " + name + " OWNER " + owner);
     }
-    runTool("pg_restore", "--exit-on-error", dump.toString());
   }
 
   /** Returns a base backup, which has no replication slots. */

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
@@ -18,7 +19,6 @@ import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A repair or a snapshot transfer copies no damage and no incomplete view of a table. */
 class RepairSafetyIT {
@@ -68,10 +68,12 @@ class RepairSafetyIT {
           2602 | depot-1 | INSERT INTO item VALUES (2602, 'later')
           2603 | head    | UPDATE item SET name = 'later' WHERE id = 2603
           """)
-  void leavesChangedKeyToOperatorAfterEditOfOldKey(int id, String office, String edit) throws Exception {
+  void leavesChangedKeyToOperatorAfterEditOfOldKey(int id, String office, String edit)
+      throws Exception {
     cluster.execute("head", "UPDATE item SET name = 'edited' WHERE id = 2603");
     cluster.waitUntilConverged();
-    cluster.executeAsAdmin("depot-1", WITHOUT_CAPTURE + "UPDATE public.item SET id = 9999 WHERE id = " + id);
+    cluster.executeAsAdmin(
+        "depot-1", WITHOUT_CAPTURE + "UPDATE public.item SET id = 9999 WHERE id = " + id);
     cluster.execute(office, edit);
 
     AntiEntropyIT.compareCopies(cluster);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
 
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
@@ -22,10 +23,12 @@ class OrphanIT {
   static final TestCluster cluster =
       new TestCluster(
           ConcurrentEdits.OFFICES,
-          "customer: {}\nshipment: {}",
+          "customer: {}\nshipment: {}\ninvoice: {}",
           """
           CREATE TABLE customer (id int PRIMARY KEY);
           CREATE TABLE shipment (id int PRIMARY KEY, customer_id int REFERENCES customer, payer_id int);
+          CREATE TABLE invoice (id int PRIMARY KEY, customer_id int CONSTRAINT "Key of invoice" REFERENCES customer) PARTITION BY RANGE (id);
+          CREATE TABLE invoice_rest PARTITION OF invoice DEFAULT;
           CREATE TABLE receivable (customer_id int REFERENCES customer)
           """);
 
@@ -54,6 +57,42 @@ class OrphanIT {
           .hasMessageContaining("violates foreign key constraint");
     }
     cluster.execute("depot", "DROP TABLE note");
+  }
+
+  @Test
+  void waitFailsUntilARestoredPartitionedTableHasItsForeignKey() throws Exception {
+    cluster.execute("head", "INSERT INTO customer VALUES (21)");
+    editConcurrently(
+        cluster, "INSERT INTO invoice VALUES (1, 21)", "DELETE FROM customer WHERE id = 21");
+    Backups backups = new Backups(cluster, "depot");
+    Path dump = backups.createDump();
+    assertThatThrownBy(() -> backups.restoreDumpDespiteErrors(dump))
+        .hasMessageContaining("pg_restore failed");
+    cluster.start("depot", ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+
+    String statement =
+        "ALTER TABLE public.invoice ADD CONSTRAINT \"Key of invoice\" FOREIGN KEY (customer_id) REFERENCES public.customer(id)";
+    cluster.runCommand("wait").assertFailure(statement);
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.runCommand("status").stdout())
+                .contains("at depot, run: " + statement));
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.runCommand("doctor", "--office", "depot").stdout())
+                .contains(statement));
+
+    cluster.execute("depot", "INSERT INTO customer VALUES (21)");
+    cluster.execute("depot", statement);
+    cluster.runCommand("wait").assertSuccess();
+    for (String office : cluster.getOfficeNames()) {
+      cluster.executeAsAdmin(
+          office,
+          "INSERT INTO rowship.comparison_request (peer_id, is_urgent) SELECT id, true FROM rowship.office WHERE id <> rowship.get_office_id()");
+    }
+    cluster.waitUntilConverged();
+    cluster.runCommand("verify").assertSuccess();
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.rowship.coordination.token.TokenService;
 import org.rowship.coordination.upgrade.ReleaseExchange;
 import org.rowship.operations.antientropy.AntiEntropy;
 import org.rowship.operations.convergence.LossDetector;
+import org.rowship.operations.convergence.PartitionedForeignKeys;
 import org.rowship.operations.convergence.ProbeService;
 import org.rowship.operations.merge.Merger;
 import org.rowship.operations.status.DatabaseProbes;
@@ -113,6 +114,7 @@ final class Operations implements AutoCloseable {
                     || pool.call(PendingPublications::hasPendingRows),
             () -> pool.call(DatabaseProbes::hasUnadoptedRows),
             () -> pool.call(RemovedRows::describeStaleTables),
+            () -> pool.call(PartitionedForeignKeys::readKeys),
             () ->
                 pool.call(
                     connection ->

@@ -76,9 +76,9 @@ public final class MovedRows {
   }
 
   /**
-   * Returns the saved rows and losers of {@code holder} that {@code other} lacks. The rows that a table had
-   * when it was added share one ID, so such a row does not count if {@code other} has a change that
-   * may have replaced it. A seeded or adopted row replaces none.
+   * Returns the saved rows and losers of {@code holder} that {@code other} lacks. The rows that a
+   * table had when it was added share one ID, so such a row does not count if {@code other} has a
+   * change that may have replaced it. A seeded or adopted row replaces none.
    */
   private static List<HeadDigest> findUnmatchedRows(RowCopy holder, RowCopy other) {
     if (!other.lacksChangeOf(holder)) {

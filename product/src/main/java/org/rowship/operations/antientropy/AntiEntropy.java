@@ -28,9 +28,9 @@ import org.rowship.platform.task.Signal;
 import org.rowship.platform.text.TextTable;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.store.AbsentBases;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.rowship.storage.store.AbsentBases;
 
 /**
  * Compares this office's copy with each neighbor's in the background, when {@link ComparisonStore}

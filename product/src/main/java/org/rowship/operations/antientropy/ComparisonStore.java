@@ -52,7 +52,7 @@ record ComparisonStore(Connection connection) {
                 List.of((Long[]) row.getArray(4).getArray()),
                 row.getObject(5, Long.class),
                 new Result(row.getLong(6), Sql.getStrings(row, 7)),
- List.of((Long[]) row.getArray(8).getArray())),
+                List.of((Long[]) row.getArray(8).getArray())),
         parentId,
         Ints.toArray(neighborIds));
   }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.verify.MovedRows;
+import org.rowship.core.version.VersionVector;
 import org.rowship.operations.comparison.ComparisonProtocol;
 import org.rowship.operations.comparison.KeyRange;
 import org.rowship.operations.comparison.SchemaComparison;
@@ -23,7 +24,6 @@ import org.rowship.operations.comparison.TableComparison;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
-import org.rowship.core.version.VersionVector;
 
 /**
  * One comparison of this office's copy with a neighbor's, which repairs both. It proceeds in steps
@@ -181,7 +181,8 @@ final class NeighborComparison {
     TablePass pass = getPass(table);
     cursor = null;
     if (pass.isFirst() && !pass.movedRows().isEmpty()) {
-      passesByTableId.put(table.tableId(), new TablePass(pass.movedRows(), false, snapshots.getUnion()));
+      passesByTableId.put(
+          table.tableId(), new TablePass(pass.movedRows(), false, snapshots.getUnion()));
     } else {
       passesByTableId.remove(table.tableId());
       completedTableIds.add(table.tableId());

@@ -10,13 +10,13 @@ import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.MovedRows;
 import org.rowship.core.verify.RowCopy;
+import org.rowship.core.version.VersionVector;
 import org.rowship.operations.comparison.RowDifference;
 import org.rowship.operations.comparison.SnapshotSet;
 import org.rowship.platform.routing.RpcException;
+import org.rowship.storage.catalog.SchemaVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.rowship.core.version.VersionVector;
-import org.rowship.storage.catalog.SchemaVersion;
 
 /**
  * Delivers to each of two offices the changes that it claims but lacks, and counts the other
@@ -90,7 +90,8 @@ final class RangeRepair {
     for (RowDifference difference : differences) {
       RowCopy copy = Objects.requireNonNull(difference.copies().get(receiver));
       RowCopy sourceCopy = Objects.requireNonNull(difference.copies().get(source));
-      if (copy.lacksChangeOf(sourceCopy) && !MovedRows.hasAbsentBase(sourceCopy, copy, absentBases)) {
+      if (copy.lacksChangeOf(sourceCopy)
+          && !MovedRows.hasAbsentBase(sourceCopy, copy, absentBases)) {
         expected.put(difference.key(), copy.digests());
       }
     }

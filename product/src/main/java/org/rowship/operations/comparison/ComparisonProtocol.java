@@ -158,7 +158,11 @@ public final class ComparisonProtocol {
    * @param absentBases by table ID, the changes that were not under their key when their successors
    *     arrived; null before format 4
    */
-  public record Extension(boolean checked, VersionVector unproven, int formatVersion, @Nullable Map<Integer, VersionVector> absentBases) {}
+  public record Extension(
+      boolean checked,
+      VersionVector unproven,
+      int formatVersion,
+      @Nullable Map<Integer, VersionVector> absentBases) {}
 
   /** The office's time budget allows the next background snapshot after {@code delayMillis}. */
   public record Closed(long delayMillis) {}

@@ -34,9 +34,9 @@ import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.storage.store.AbsentBases;
 import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.VisibleVersionVector;
-import org.rowship.storage.store.AbsentBases;
 
 /** One office's open snapshot, and the bucket sums of the table that was scanned last. */
 final class OfficeSnapshot {

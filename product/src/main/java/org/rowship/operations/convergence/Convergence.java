@@ -52,6 +52,8 @@ public final class Convergence {
   /** What an operator must do at each office, although it has converged. */
   private final Map<Integer, String> tasksByOfficeId = new HashMap<>();
 
+  private final Map<Integer, PartitionedForeignKeys> foreignKeysByOfficeId = new HashMap<>();
+
   private Set<Integer> activeIds = Set.of();
   private VersionVector target = VersionVector.EMPTY;
   private MigrationProgress capturedVersions = MigrationProgress.EMPTY;
@@ -120,15 +122,19 @@ public final class Convergence {
   }
 
   /**
-   * Also fails, without waiting for an operator, if an office has rows that are set aside, or a
-   * stale removed table.
+   * Also fails, without waiting for an operator, if an office has rows that are set aside, a stale
+   * removed table, or a partitioned table without a foreign key that another office has.
    */
   public static Result tryAwaitDelivery(
       AdminClient client, Duration timeout, Consumer<Result> onDelay)
       throws IOException, InterruptedException {
     Convergence convergence = new Convergence(client);
     Result result = convergence.runProbes(timeout, onDelay);
-    if (!result.converged() || convergence.tasksByOfficeId.isEmpty()) {
+    if (!result.converged()) {
+      return result;
+    }
+    convergence.addMissingForeignKeys();
+    if (convergence.tasksByOfficeId.isEmpty()) {
       return result;
     }
     return new Result(
@@ -142,6 +148,15 @@ public final class Convergence {
                         office.name(),
                         Objects.requireNonNull(convergence.tasksByOfficeId.get(office.id()))))
             .toList());
+  }
+
+  private void addMissingForeignKeys() {
+    Set<PartitionedForeignKeys> variants = Set.copyOf(foreignKeysByOfficeId.values());
+    foreignKeysByOfficeId.forEach(
+        (officeId, keys) ->
+            keys.findMissingKey(variants)
+                .map(key -> "a foreign key is missing; " + key.describeRemedy("that office"))
+                .ifPresent(task -> tasksByOfficeId.putIfAbsent(officeId, task)));
   }
 
   private Result runProbes(Duration timeout, Consumer<Result> onDelay)
@@ -203,6 +218,7 @@ public final class Convergence {
       repairingIds.addAll(result.repairingIds());
       tasksByOfficeId.keySet().removeAll(result.doneIds());
       tasksByOfficeId.putAll(result.listStaleTables());
+      foreignKeysByOfficeId.putAll(result.listForeignKeys());
       result.unadoptedIds().forEach(id -> tasksByOfficeId.put(id, DelayText.UNADOPTED_ROWS));
       if (captured) {
         appliedIds.addAll(result.doneIds());

@@ -30,6 +30,7 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
    * @param unadoptedIds those of them with rows that are set aside
    * @param staleTables for those of them with a stale removed table, its description; null before
    *     format 4
+   * @param foreignKeys by the ID of each of them; null before format 4
    */
   record Result(
       @JsonProperty("sealed") VersionVector captured,
@@ -38,7 +39,12 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
       Set<Integer> doneIds,
       Set<Integer> repairingIds,
       Set<Integer> unadoptedIds,
-      @Nullable Map<Integer, String> staleTables) {
+      @Nullable Map<Integer, String> staleTables,
+      @Nullable Map<Integer, PartitionedForeignKeys> foreignKeys) {
+    Map<Integer, PartitionedForeignKeys> listForeignKeys() {
+      return foreignKeys == null ? Map.of() : foreignKeys;
+    }
+
     Map<Integer, String> listStaleTables() {
       return staleTables == null ? Map.of() : staleTables;
     }

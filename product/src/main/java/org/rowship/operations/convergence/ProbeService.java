@@ -36,6 +36,7 @@ public final class ProbeService {
   private final RepairCheck repairCheck;
   private final AdoptionCheck adoptionCheck;
   private final StaleTableCheck staleTableCheck;
+  private final ForeignKeyReader foreignKeyReader;
   private final MemberReader memberReader;
   private final Supplier<CompletableFuture<Void>> serverChecks;
   private final Supplier<Set<Integer>> unknownDialerIds;
@@ -59,6 +60,12 @@ public final class ProbeService {
     List<String> describeStaleTables() throws SQLException;
   }
 
+  /** Reads the foreign keys that the restore of a dump can omit. */
+  @FunctionalInterface
+  public interface ForeignKeyReader {
+    PartitionedForeignKeys readKeys() throws SQLException;
+  }
+
   /** Reads the active offices, including those that the cached topology still lacks. */
   @FunctionalInterface
   public interface MemberReader {
@@ -78,6 +85,7 @@ public final class ProbeService {
       RepairCheck repairCheck,
       AdoptionCheck adoptionCheck,
       StaleTableCheck staleTableCheck,
+      ForeignKeyReader foreignKeyReader,
       MemberReader memberReader,
       Supplier<CompletableFuture<Void>> serverChecks,
       Supplier<Set<Integer>> unknownDialerIds,
@@ -85,6 +93,7 @@ public final class ProbeService {
     this.unknownDialerIds = unknownDialerIds;
     this.adoptionCheck = adoptionCheck;
     this.staleTableCheck = staleTableCheck;
+    this.foreignKeyReader = foreignKeyReader;
     this.memberReader = memberReader;
     this.serverChecks = serverChecks;
     this.mergeDrains = mergeDrains;
@@ -148,6 +157,7 @@ public final class ProbeService {
     private final Set<Integer> repairingIds = new HashSet<>();
     private final Set<Integer> unadoptedIds = new HashSet<>();
     private final Map<Integer, String> staleTables = new HashMap<>();
+    private final Map<Integer, PartitionedForeignKeys> foreignKeys = new HashMap<>();
     private MigrationProgress versions = MigrationProgress.EMPTY;
     private @Nullable CompletableFuture<Boolean> lossCheck;
     private @Nullable CompletableFuture<VersionVector> merges;
@@ -197,6 +207,9 @@ public final class ProbeService {
         staleTableCheck
             .describeStaleTables()
             .forEach(cause -> staleTables.putIfAbsent(replication.getOfficeId(), cause));
+        if (target != null) {
+          foreignKeys.put(replication.getOfficeId(), foreignKeyReader.readKeys());
+        }
         if (probe.visitedIds().isEmpty()) {
           memberReader.readActiveOffices().forEach(office -> activeIds.add(office.id()));
         }
@@ -260,6 +273,7 @@ public final class ProbeService {
         repairingIds.addAll(result.repairingIds());
         unadoptedIds.addAll(result.unadoptedIds());
         staleTables.putAll(result.listStaleTables());
+        foreignKeys.putAll(result.listForeignKeys());
         answeredIds.add(peer.peerId());
       } else if (!peer.connected()) {
         calls.remove(peer.peerId());
@@ -295,7 +309,14 @@ public final class ProbeService {
         replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));
       }
       return new Probe.Result(
-          captured.build(), versions, activeIds, doneIds, repairingIds, unadoptedIds, staleTables);
+          captured.build(),
+          versions,
+          activeIds,
+          doneIds,
+          repairingIds,
+          unadoptedIds,
+          staleTables,
+          foreignKeys);
     }
   }
 }

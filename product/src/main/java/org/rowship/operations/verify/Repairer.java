@@ -120,7 +120,8 @@ final class Repairer {
     for (Map.Entry<Office, RowCopy> entry : difference.copies().entrySet()) {
       Office office = entry.getKey();
       if (movedRows.isMoved(office.id(), entry.getValue(), majority)
-          || MovedRows.hasAbsentBase(entry.getValue(), majority, snapshots.getAbsentBases(office, tableId))) {
+          || MovedRows.hasAbsentBase(
+              entry.getValue(), majority, snapshots.getAbsentBases(office, tableId))) {
         return "its key seems to have been changed behind the triggers at " + office.name();
       }
     }

@@ -3,6 +3,7 @@ package org.rowship.replication.apply;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -16,12 +17,11 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.AbsentBases;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.OutboxStore;
 import org.rowship.storage.store.RowPartitioner;
 import org.rowship.storage.store.WinnerReader;
-import org.rowship.storage.store.AbsentBases;
-import java.util.HashMap;
 
 /** Locks rows, reads their heads, lets the caller merge into them, and stores the result. */
 public final class SlowPath {
@@ -92,7 +92,8 @@ public final class SlowPath {
           }
         });
     for (Map.Entry<Integer, VersionVector.Builder> bases : absentBasesByTableId.entrySet()) {
-      AbsentBases.recordBases(transaction.getConnection(), bases.getKey(), bases.getValue().build());
+      AbsentBases.recordBases(
+          transaction.getConnection(), bases.getKey(), bases.getValue().build());
     }
   }
 

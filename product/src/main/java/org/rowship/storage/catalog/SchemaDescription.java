@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rowship.platform.database.Sql;
 
@@ -81,15 +82,35 @@ public record SchemaDescription(Map<String, SchemaObject> objects) {
           if (!definition.equals(otherDefinition)) {
             differences.add(
                 "%s is %s at %s, but %s at %s"
-                    .formatted(
-                        object.label(),
-                        Ascii.truncate(definition, MAX_PRINTED_LENGTH, "..."),
-                        name,
-                        Ascii.truncate(otherDefinition, MAX_PRINTED_LENGTH, "..."),
-                        otherName));
+                        .formatted(
+                            object.label(),
+                            Ascii.truncate(definition, MAX_PRINTED_LENGTH, "..."),
+                            name,
+                            Ascii.truncate(otherDefinition, MAX_PRINTED_LENGTH, "..."),
+                            otherName)
+                    + describeRemedy(
+                        identity, object, objects.containsKey(identity) ? otherName : name));
           }
         });
     return differences;
+  }
+
+  /**
+   * A foreign key's identity is its table and its definition, so it can differ only by being
+   * missing at {@code officeName}. Returns an empty string for other objects.
+   */
+  private static String describeRemedy(String identity, SchemaObject object, String officeName) {
+    String clause = object.definition();
+    if (!clause.startsWith("FOREIGN KEY ") || !identity.endsWith(" " + clause)) {
+      return "";
+    }
+    String tableName = identity.substring(0, identity.length() - clause.length() - 1);
+    Matcher label =
+        Pattern.compile("constraint (.+) of " + Pattern.quote(tableName)).matcher(object.label());
+    return label.matches()
+        ? "; "
+            + new ForeignKeyDefinition(tableName, label.group(1), clause).describeRemedy(officeName)
+        : "";
   }
 
   private String getDefinition(String identity) {

@@ -72,6 +72,7 @@ class ConvergenceTest {
               () -> false,
               () -> false,
               List::of,
+              () -> new PartitionedForeignKeys(0, List.of()),
               List::of,
               () -> CompletableFuture.completedFuture(null),
               Set::of,
