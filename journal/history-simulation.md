@@ -24,6 +24,9 @@ move the samples. So the checker excuses a change exactly if the office that del
 The planted `IGNORE_MOVES_BESIDE_MARK` is M1's condition, and fails 8 of 200 runs of the `MOVES` schedule. Only 1 of 400 runs
 went on to publish a false conflict, because another office usually had a sample. So staging an acknowledged change is a violation too, while no write was lost.
 
+With the fix itself reverted by [move-beside-mark.patch](experiments/restored-bugs/move-beside-mark.patch), and no fault planted, 5 of those 200 runs
+fail. The first is seed 163.
+
 ## X4
 
 X4 was one report of a hub's edits that became superseded conflicts after its restore. A false `superseded` entry needs an ancestor that is kept as a
