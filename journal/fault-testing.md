@@ -435,3 +435,55 @@ a hop, and several depots took it as a whole exchange. Nothing prevents that cas
 The second run still **missed the 2 minutes**. `depot-8` was killed twice during its transfer, and then made two exchanges in succession,
 of 56 and 70 s. The last ended 122 s after the workload. The rest was not measured; it includes the checker's own comparison of 40 copies.
 `verify` then found 40 identical copies. No disk filled up in either run. 87% of the token requests timed out, as the faults overlap throughout.
+
+## The runs for release 0.4.0
+
+### Why the test missed M1
+
+M1 made false conflicts after a move. The first guess was a missing check, but `no_false_conflict` was sufficient. The faults
+were not: the new hub must have deleted both the last segments that the depot has and some that it lacks. The new fault
+`expired_move` arranges that. Both runs below had 5 offices with release 0.3.0.
+
+| Seed | Faults | False conflicts | Convergence |
+|---|---|---|---|
+| 5301 | 4 moves and 13 log expiries, drawn independently | 0 | 0.8 s |
+| 5303 | 7 of `expired_move` | 244 violations | Not within 300 s; anti-entropy repaired rows at 2 offices |
+
+`expired_move` is not a default fault, because that would change each seed's plan. So `TortureIT` does not cover M1.
+
+M1 could also list a loser twice, which no check noticed if a restore excused the second entry. `no_repeated_conflict` now
+does. Seed 5303 had no such entry, so only plants have shown that this check can fail.
+
+### Changes to the checks
+
+- The first form of `no_repeated_conflict` reported 180 violations for seed 5302. Each was a row that was evicted and then lost to a
+  concurrent edit of its key. Those are two conflicts, and the eviction stays as `superseded`. The check now accepts that pair only.
+- A head office with 0.3.0 resolves equal inserts (D3). In a rolling upgrade, that is accepted if `resolved_at` precedes its upgrade.
+- Three exemptions for release 0.1.0 are gone: missing routines, a grant before its transaction, and a refused `COPY FROM`.
+
+Eight violations were planted, one at a time, in the record of seed 5304, and each was caught: a repeated loser, a loser that is
+published again, an ancestor as a loser, an unlogged loser, a lost row, a repeated trigger call, a lost increment, and an equal
+insert that was resolved after the upgrade.
+
+### Runs
+
+The workloads took 100 to 180 s, on 4 or 12 cores of a 32-core machine whose load average was 35 to 210. None of these runs had a
+violation. "Lost" counts commits whose only known disks were destroyed. A late fault began after the last commit, because its
+office's earlier faults were slow.
+
+| Seed | Commit | Offices | Faults | Commits | Lost | Fault records (late) | Snapshot transfers | Convergence |
+|---|---|---|---|---|---|---|---|---|
+| 5302 | 2e0b429b | 7 | Default faults | 12,827 | 0 | 39 (28) | 14 | 53.5 s |
+| 5304 | 92880011 | 5 | Default faults, upgrade from 341642e1 | 14,972 | 771 | 27 (1) | 9 | 7.7 s |
+| 5305 | 8e90743c | 5 | Expired moves and logs, kills | 13,306 | 0 | 22 (7) | 15 | 0.2 s |
+| 5307 | a5b2984f | 5 | Restores, wipes, PostgreSQL 15 and 18 | 22,235 | 1,001 | 26 (0) | 14 | 1.6 s |
+| 5308 | 96577224 | 7 | 11 kinds, upgrade from 341642e1 | 33,846 | 585 | 50 (4) | 25 | 20.8 s |
+| 5309 | d1080bcc | 7 | Restores, wipes, expired moves, slow links | 35,060 | 4,005 | 81 (28) | 29 | 42.6 s |
+| 5310 | 6c599b0a | 5 | 9 kinds, a backlog, PostgreSQL 15 and 18 | 20,404 | 1,939 | 42 (6) | 22 | 11.3 s |
+
+A separately written load and checker, which also resolves conflicts manually, ran on a5b2984f with 5,556 commits and 35 faults.
+It reported only that `edited_again` differs between offices, which the manual allows. That comparison was replaced: `false` is wrong
+if a reader at the winner's office saw the conflict before the winner was saved. None of 158 such entries was wrong.
+
+These runs say nothing about the 2 minutes on 40 offices. They have no power loss, clock step, standby, retirement, `table add`,
+`table remove`, sequence, or row that a constraint rejects.
