@@ -263,11 +263,16 @@ final class CaptureTriggersIT {
           INSERT INTO booking SELECT generate_series(100, 109);
           MERGE INTO booking USING generate_series(100, 109) n ON id = n
           WHEN MATCHED AND n % 2 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET id = n + 50""");
+      // The delete of a moved row has a flag in token_holder, and its new key as its values.
       assertThat(
               Sql.queryString(
                   admin,
-                  "SELECT count(*) || ' ' || count(row_values) FROM rowship.outbox WHERE transaction_id = pg_current_xact_id() AND table_id <> 0"))
-          .isEqualTo("25 15");
+                  """
+                  SELECT concat_ws(' ', count(*), count(row_values) FILTER (WHERE token_holder = 0),
+                    string_agg(encode(row_values, 'escape'), '' ORDER BY row_values) FILTER (WHERE token_holder <> 0))
+                  FROM rowship.outbox WHERE transaction_id = pg_current_xact_id() AND table_id <> 0
+                  """))
+          .isEqualTo("25 15 [151][153][155][157][159]");
       admin.rollback();
     }
   }
