@@ -85,6 +85,7 @@ DECLARE
   token record;
 BEGIN
   key_index := 1;
+  cause := (SELECT 'this office does not have its first copy of the rows' FROM rowship.local_state WHERE NOT has_rows);
   WHILE cause IS NULL AND key_index <= cardinality(request.row_keys) LOOP
     token := rowship.find_token(request.table_ids[key_index], request.row_keys[key_index]);
     IF token.holder = 0 OR token.is_usable THEN

@@ -187,6 +187,7 @@ public final class LocalCluster {
     Parallel.forEach(
         offices.values(), office -> ClusterLayout.deleteRecursively(office.getDirectory()));
     Files.deleteIfExists(layout.getUrlFile());
+    PortRange.releasePorts(state.controlPort());
   }
 
   /** Silently drops the traffic between an office and its parent. */

@@ -11,6 +11,8 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,11 +30,13 @@ public final class PortRange {
   /** Stays open, because closing any channel of a file releases all of a process's locks. */
   private static @Nullable FileChannel lockChannel;
 
+  private static final Map<Integer, FileLock> LOCKS_BY_BASE_PORT = new HashMap<>();
+
   private PortRange() {}
 
   /**
-   * Returns the first of {@code count} free ports. Until this JVM exits no other call by this user
-   * returns them, even while a killed process leaves one unbound.
+   * Returns the first of {@code count} free ports. Until this JVM releases them or exits, no other
+   * call by this user returns them, even while a killed process leaves one unbound.
    */
   public static synchronized int reservePorts(int count) throws IOException {
     String range = System.getenv().getOrDefault(VARIABLE, DEFAULT_RANGE);
@@ -51,6 +55,14 @@ public final class PortRange {
       }
     }
     throw new IOException("found no " + count + " consecutive free ports in " + range);
+  }
+
+  /** Ends the reservation that starts at {@code basePort}, if this JVM has it. */
+  static synchronized void releasePorts(int basePort) throws IOException {
+    FileLock lock = LOCKS_BY_BASE_PORT.remove(basePort);
+    if (lock != null) {
+      lock.release();
+    }
   }
 
   static void checkPortsFree(int basePort, int count) throws IOException {
@@ -93,6 +105,7 @@ public final class PortRange {
     }
     try {
       checkPortsFree(basePort, count);
+      LOCKS_BY_BASE_PORT.put(basePort, lock);
       return true;
     } catch (BindException e) {
       lock.release();

@@ -28,6 +28,13 @@ class PortRangeTest {
   }
 
   @Test
+  void releasedPortCanBeReservedAgain() throws Exception {
+    int port = PortRange.reservePorts(1);
+    PortRange.releasePorts(port);
+    assertThat(PortRange.tryReservePorts(port, 1)).isTrue();
+  }
+
+  @Test
   void boundPortIsNotReserved() throws Exception {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       assertThat(PortRange.tryReservePorts(socket.getLocalPort(), 1)).isFalse();

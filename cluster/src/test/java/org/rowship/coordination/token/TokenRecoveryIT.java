@@ -64,7 +64,13 @@ class TokenRecoveryIT {
   void rebuiltOfficeGetsItsTokensBack() throws Exception {
     depot.acquire("rate", formatKeys(3));
     cluster.deleteDisk("depot-1");
+    cluster.cutLink("depot-1");
     cluster.start("depot-1", ProcessKind.BOTH);
+    assertThatThrownBy(
+            () -> depot.execute("CALL rowship.acquire_token('rate', '{\"id\": 3}', '2s')"))
+        .hasFieldOrPropertyWithValue("SQLState", "RS002")
+        .hasMessageContaining("first copy");
+    cluster.healLink("depot-1");
     depot.acquire("rate", formatKeys(3));
     depot.execute("UPDATE rate SET value = 1 WHERE id = 3");
     assertThat(cluster.queryLong("depot-1", "SELECT _token_epoch FROM rate WHERE id = 3")).isOne();
