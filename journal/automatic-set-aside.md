@@ -19,6 +19,17 @@ error tells the two apart, and setting those rows aside would undo each edit of 
 one. Waiting loses nothing, and ends by itself with the fault. So the automatic search stops at the first failure that is not the
 table's own. This is the remaining limit of C80.
 
+## Only a migration's rejections count
+
+The first version set aside whatever a constraint rejected. But a constraint can be one office's fault too. With two offices, a depot's own
+index on a text column removed 20 of 20 long rows from the head office. A migration's foreign key to a local table that was empty at the depot
+removed 1,000 of 1,000 rows from both.
+
+So a channel's rows are set aside only while its office has not recorded its run of a migration with constraints, or if they violate a check of the
+head office, which owns the schema. A migration's rows are set aside only if none that the head office has accepted is invalid.
+A local fault is still mistaken for a migration's if it rejects rows that precede that run, or rows of
+an office that was rebuilt since that migration. Telling those apart needs a record of the constraints that each migration made.
+
 ## Wrong guesses
 
 - The head office's replacement was expected to unblock the origin's migration. It is behind that migration in its channel, so

@@ -32,13 +32,17 @@ public final class ViolatingRows {
   /** The blocked migration's own attempts take the same locks. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
-  /** The replica role skips foreign key checks, so this returns a condition for each new key. */
+  /**
+   * The replica role skips foreign key checks, so this returns a condition for each new key, and
+   * whether its parent is local.
+   */
   private static final String ORPHAN_CONDITIONS =
       """
       SELECT format('%s AND NOT EXISTS (SELECT FROM %s p WHERE %s)',
         format(CASE confmatchtype WHEN 'f' THEN 'num_nonnulls(%s) > 0' ELSE 'num_nulls(%s) = 0' END, string_agg(format('t.%I', a.attname), ', ')),
         confrelid::regclass, string_agg(format('p.%I%s OPERATOR(%s.%s) t.%I%s', p.attname, rowship.format_operand_cast(oprleft, p.atttypid),
-          oprnamespace::regnamespace, oprname, a.attname, rowship.format_operand_cast(oprright, a.atttypid)), ' AND '))
+          oprnamespace::regnamespace, oprname, a.attname, rowship.format_operand_cast(oprright, a.atttypid)), ' AND ')),
+        coalesce(pg_partition_root(confrelid), confrelid) NOT IN (SELECT relation FROM rowship.replicated_table)
       FROM pg_constraint k, unnest(conkey, confkey, conpfeqop) n (own, referenced, operator_id), pg_attribute a, pg_attribute p, pg_operator o
       WHERE conrelid = ?::regclass AND contype = 'f' AND convalidated AND conparentid = 0 AND k.oid::text <> ALL (?)
         AND (a.attrelid, a.attnum) = (conrelid, own) AND (p.attrelid, p.attnum) = (confrelid, referenced) AND o.oid = operator_id
@@ -56,6 +60,17 @@ public final class ViolatingRows {
   private final Connection connection;
   private final ListMultimap<Integer, byte[]> keysByTableId = ArrayListMultimap.create();
 
+  /** Omits the orphans of replicated tables, whose parents an offline office can have deleted. */
+  private final ListMultimap<Integer, byte[]> invalidKeysByTableId = ArrayListMultimap.create();
+
+  /**
+   * The rows that block a migration, without their values.
+   *
+   * @param hasLocalCause whether a row is invalid here although the head office had it when the
+   *     migration succeeded there, or its correction has not arrived
+   */
+  public record Result(List<Change> rows, boolean hasLocalCause) {}
+
   private ViolatingRows(Connection connection) {
     this.connection = connection;
   }
@@ -66,7 +81,7 @@ public final class ViolatingRows {
    * connection} must be in auto-commit mode. The violating tables are locked while their rows are
    * copied twice.
    */
-  public static List<Change> findRows(Connection connection, int officeId)
+  public static Result findRows(Connection connection, int officeId)
       throws SQLException, InterruptedException {
     LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
     for (int attemptCount = 1; ; attemptCount++) {
@@ -81,13 +96,13 @@ public final class ViolatingRows {
     }
   }
 
-  private static List<Change> findRowsOnce(Connection connection, int officeId, LockBackoff backoff)
+  private static Result findRowsOnce(Connection connection, int officeId, LockBackoff backoff)
       throws SQLException {
     int version = MigrationStore.readPendingVersion(connection);
     int blockedVersion = MigrationProgress.read(connection).minApplied() + 1;
     if (MigrationStore.readFailure(connection) == null
         || blockedVersion > MigrationStore.readLastVersion(connection)) {
-      return List.of();
+      return new Result(List.of(), false);
     }
     Migration migration =
         MigrationStore.readMigration(connection, version == 0 ? blockedVersion : version);
@@ -108,7 +123,9 @@ public final class ViolatingRows {
       connection.rollback();
       connection.setAutoCommit(true);
     }
-    return finder.readRows(filter);
+    return new Result(
+        finder.readRows(finder.keysByTableId, filter),
+        !finder.readRows(finder.invalidKeysByTableId, "NOT (" + isUnseen + ")").isEmpty());
   }
 
   /** Returns whether a row's values can have caused {@code failure}. */
@@ -139,6 +156,7 @@ public final class ViolatingRows {
     for (TableCopy copy : copies) {
       copy.runWithoutTriggers(() -> insertValidRows(copy));
     }
+    invalidKeysByTableId.putAll(keysByTableId);
     // A removed orphan can be the parent of other rows.
     for (int keyCount = -1; keyCount < keysByTableId.size(); ) {
       keyCount = keysByTableId.size();
@@ -196,18 +214,32 @@ public final class ViolatingRows {
 
   private void removeOrphans(TableCopy copy) throws SQLException {
     Table table = copy.readCurrentTable();
-    for (String condition :
-        Sql.queryStrings(connection, ORPHAN_CONDITIONS, table.name(), copy.getConstraintIds())) {
+    record Reference(String orphanCondition, boolean isParentLocal) {}
+    for (Reference reference :
+        Sql.query(
+            connection,
+            ORPHAN_CONDITIONS,
+            row -> new Reference(row.getString(1), row.getBoolean(2)),
+            table.name(),
+            copy.getConstraintIds())) {
       String delete =
           "DELETE FROM %s t WHERE %s RETURNING %s"
-              .formatted(table.name(), condition, table.schemaVersion().getKeyImage("t"));
-      keysByTableId.putAll(table.id(), Sql.query(connection, delete, row -> row.getBytes(1)));
+              .formatted(
+                  table.name(),
+                  reference.orphanCondition(),
+                  table.schemaVersion().getKeyImage("t"));
+      List<byte[]> keys = Sql.query(connection, delete, row -> row.getBytes(1));
+      keysByTableId.putAll(table.id(), keys);
+      if (reference.isParentLocal()) {
+        invalidKeysByTableId.putAll(table.id(), keys);
+      }
     }
   }
 
-  private List<Change> readRows(String filter) throws SQLException {
+  private List<Change> readRows(ListMultimap<Integer, byte[]> keys, String filter)
+      throws SQLException {
     List<Change> rows = new ArrayList<>();
-    for (int tableId : keysByTableId.keySet()) {
+    for (int tableId : keys.keySet()) {
       SchemaVersion schemaVersion = TableReader.readTable(connection, tableId).schemaVersion();
       String query =
           "SELECT %s FROM %s t WHERE %s IN (SELECT unnest(?::bytea[])) AND %s"
@@ -221,7 +253,7 @@ public final class ViolatingRows {
               connection,
               query,
               StoredChanges::readChange,
-              (Object) keysByTableId.get(tableId).toArray(byte[][]::new)));
+              (Object) keys.get(tableId).toArray(byte[][]::new)));
     }
     return rows;
   }

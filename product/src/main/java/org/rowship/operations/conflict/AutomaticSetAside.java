@@ -4,11 +4,13 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.rowship.coordination.migration.MigrationStore;
 import org.rowship.core.conflict.SetAsideSchedule;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.log.ChannelStatus;
@@ -16,9 +18,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets aside the rows that a constraint keeps rejecting, so that none blocks changes for good. A
- * replica trigger's failure is left to an operator, because it can be a fault that affects each
- * row.
+ * Sets aside the rows that violate a migration's constraint or a check of the head office, so that
+ * none blocks changes for good. Any other rejection is left to an operator, because a fault of one
+ * office, such as a local index or a replica trigger, would otherwise remove valid rows from every
+ * office.
  */
 public final class AutomaticSetAside {
   public static final Duration INTERVAL = Duration.ofSeconds(2);
@@ -27,6 +30,9 @@ public final class AutomaticSetAside {
 
   /** The other sources are office IDs. */
   private static final int MIGRATION_SOURCE_ID = -1;
+
+  /** The violations of NOT NULL and CHECK. */
+  private static final String CHECK_VIOLATION_STATES = "23502|23514";
 
   private final SetAsideService service;
   private final Replication replication;
@@ -62,7 +68,7 @@ public final class AutomaticSetAside {
       SetAsideService.Result result =
           sourceId == MIGRATION_SOURCE_ID
               ? service.setMigrationRowsAside()
-              : service.setInvalidRowsAside(sourceId);
+              : setChangesAside(sourceId);
       if (result.rowCount() > 0) {
         LOG.warn(
             "set aside {} rejected rows, which 'rowship conflict list' shows; the first is in {}: {}",
@@ -75,6 +81,24 @@ public final class AutomaticSetAside {
       LOG.warn("setting rejected rows aside failed, and will be repeated: {}", e.getMessage());
       return false;
     }
+  }
+
+  private SetAsideService.Result setChangesAside(int sourceId)
+      throws SQLException, InterruptedException {
+    SetAsideService.Result result = new SetAsideService.Result(0, List.of());
+    if (pool.call(connection -> MigrationStore.lacksConstraints(connection, sourceId))) {
+      result = service.setInvalidRowsAside(sourceId, SqlStates::isRowRejection);
+    } else if (replication.isHeadOffice()) {
+      result =
+          service.setInvalidRowsAside(
+              sourceId, failure -> SqlStates.hasState(failure, CHECK_VIOLATION_STATES));
+    }
+    if (result.rowCount() == 0) {
+      LOG.warn(
+          "no shared constraint explains the rejected rows of office {}, so they wait for an operator",
+          sourceId);
+    }
+    return result;
   }
 
   private static Duration readDelay(Connection connection) throws SQLException {

@@ -66,38 +66,48 @@ public record SetAsideService(
                 : rpc.call(request.officeId(), ENDPOINT, request, TIMEOUT));
   }
 
-  /** Sets aside the rows that block the next migration. */
+  /** Sets aside the rows that block the next migration, unless the cause is local. */
   synchronized Result setMigrationRowsAside() throws SQLException, InterruptedException {
-    return setRowsAside(findMigrationRows(), List.of(), false);
+    ViolatingRows.Result result = findMigrationRows();
+    if (result.hasLocalCause()) {
+      throw new IllegalArgumentException(
+          "the next migration rejects rows that the head office has accepted, so they wait for an operator");
+    }
+    return setRowsAside(result.rows(), List.of(), false);
   }
 
-  /** Sets aside the rows of the changes from {@code sourceId} that a constraint rejects. */
-  synchronized Result setInvalidRowsAside(int sourceId) throws SQLException, InterruptedException {
+  /**
+   * Sets aside the rows of the changes from {@code sourceId} whose table rejects them with an
+   * {@code isViolation} error.
+   */
+  synchronized Result setInvalidRowsAside(int sourceId, Predicate<SQLException> isViolation)
+      throws SQLException, InterruptedException {
     List<ApplyDryRun> selected =
         dryRuns.apply(
             status ->
                 status.officeId() == sourceId && ApplyFailure.describesRejection(status.cause()));
-    selected.forEach(ApplyDryRun::limitToConstraints);
+    selected.forEach(dryRun -> dryRun.limitToConstraints(isViolation));
     return setRowsAside(List.of(), selected, false);
   }
 
-  private List<Rejection> findMigrationRows() throws SQLException, InterruptedException {
+  private ViolatingRows.Result findMigrationRows() throws SQLException, InterruptedException {
     try (Connection connection = database.connect()) {
-      return ViolatingRows.findRows(connection, officeId).stream()
-          .map(row -> new Rejection(row, "violates a constraint of the next migration"))
-          .toList();
+      return ViolatingRows.findRows(connection, officeId);
     }
   }
 
   private synchronized Result setRowsAside(boolean dryRun)
       throws SQLException, InterruptedException {
-    return setRowsAside(findMigrationRows(), dryRuns.apply(status -> true), dryRun);
+    return setRowsAside(findMigrationRows().rows(), dryRuns.apply(status -> true), dryRun);
   }
 
   private Result setRowsAside(
-      List<Rejection> storedRows, List<ApplyDryRun> applyDryRuns, boolean dryRun)
+      List<Change> storedRows, List<ApplyDryRun> applyDryRuns, boolean dryRun)
       throws SQLException, InterruptedException {
-    List<Rejection> rejections = new ArrayList<>(storedRows);
+    List<Rejection> rejections = new ArrayList<>();
+    for (Change row : storedRows) {
+      rejections.add(new Rejection(row, "violates a constraint of the next migration"));
+    }
     for (ApplyDryRun applyDryRun : applyDryRuns) {
       runJob(applyDryRun);
       rejections.addAll(applyDryRun.getRejections());

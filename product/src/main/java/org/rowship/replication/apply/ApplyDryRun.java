@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.ServerErrorMessage;
@@ -60,11 +61,14 @@ public abstract class ApplyDryRun implements LocalJob {
   private final Map<RowKey, Rejection> rejections = new LinkedHashMap<>();
   private final Set<RowKey> acceptedKeys = new HashSet<>();
 
-  private boolean isLimitedToConstraints;
+  private @Nullable Predicate<SQLException> isViolation;
 
-  /** Makes it end before the first change that fails for another cause, such as a trigger. */
-  public void limitToConstraints() {
-    isLimitedToConstraints = true;
+  /**
+   * Makes it end before the first change that fails in a trigger, or not with an {@code
+   * isViolation} error.
+   */
+  public void limitToConstraints(Predicate<SQLException> isViolation) {
+    this.isViolation = isViolation;
   }
 
   /** Returns the last rejected change of each row. */
@@ -134,7 +138,8 @@ public abstract class ApplyDryRun implements LocalJob {
       return;
     }
     Change change = changes.get(0);
-    if (isLimitedToConstraints && !isRejectedByTable(transaction, change, failure)) {
+    if (isViolation != null
+        && !(isViolation.test(failure) && isRejectedByTable(transaction, change, failure))) {
       throw new OtherRejectionException();
     } else if (!acceptedKeys.contains(change.key())) {
       Change stampOnly =
@@ -154,7 +159,6 @@ public abstract class ApplyDryRun implements LocalJob {
     Table table = transaction.getCatalog().getTable(change.key().tableId());
     ServerErrorMessage error = SqlStates.getServerError(failure);
     return error != null
-        && SqlStates.isRowRejection(failure)
         && !table.isInternal()
         && (!table.observesEachChange()
             || error.getWhere() == null
