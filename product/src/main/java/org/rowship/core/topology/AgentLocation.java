@@ -48,6 +48,12 @@ public record AgentLocation(
       return true;
     }
     boolean hasOtherAddress = !databaseAddress.equals(recorded.databaseAddress);
+    if (hasOtherAddress
+        && !host.name.equals(recorded.host.name)
+        && database.equals(recorded.database)) {
+      // Block copies of a container's volumes keep their paths, inodes and file times.
+      return true;
+    }
     boolean isOtherAgent =
         !directory.path.equals(recorded.directory.path)
             || (directory.isCopyOf(recorded.directory)

@@ -29,6 +29,8 @@ class AgentLocationTest {
     "staging on a host of the same name, false, origin machineId inodes keyTime files, true",
     "renamed block copy of the machine, false, origin name, true",
     "block copies of both volumes, false, origin path address, true",
+    "new container after a promotion, true, origin name files timeline address, false",
+    "container on block copies of both volumes, true, origin name address, true",
     "staging container, true, origin name inodes keyTime lineage, true",
     "staging container of the same name, true, origin inodes keyTime address, true",
   })
