@@ -19,6 +19,10 @@ and *witness* for history sample.
 - [Outbox recovery](outbox-recovery.md): without a slot, commit timestamps give the order.
 - [Restamped rows](restamp.md): a row that is stamped twice keeps its constraint checks.
 - [Write cost](write-cost.md): triggers are tuned by instruction counts, because timings hid each small gain.
+- [Sequence modes](sequence-modes.md): four declared modes replace guessing who calls a sequence.
+- [Stale keys](stale-keys.md): each database start is treated as a restore.
+- [Limits of application SQL](application-limits.md): wide keys, natural joins, key locks, returned versions and `lastval()`.
+- [Assumptions about PostgreSQL](postgres-assumptions.md): a silent WAL sender, advisory lock keys, and flushing on old minor releases.
 
 ## Log and shipping
 
@@ -32,6 +36,9 @@ and *witness* for history sample.
 - [A command's start](command-start.md): each command loads only what it needs.
 - [Live bytes](live-bytes.md): each direction of a link is one compression stream.
 - [Retention](retention.md): the log has a budget in bytes, and a neighbor behind it gets a snapshot transfer.
+- [Change kinds](change-kinds.md): a skippable frame carries them, which 0.3.0 ignores.
+- [Old peers and close reasons](oldest-peer-and-close-reasons.md): releases before 0.3.0 are refused, and TLS negotiates typed reasons.
+- [Withheld segments](withheld-segments.md): intact segments behind a damaged one are kept.
 
 ## Apply and snapshot transfers
 
@@ -48,6 +55,8 @@ and *witness* for history sample.
 - [Replay tuning](replay-tuning.md): a backlog gets one connection for each core, but no larger batches.
 - [Replay limits](replay-limits.md): larger buffers, a heap that follows the host, and where each remaining core-second goes.
 - [Server settings](server-settings.md): set-up sizes the buffers and the write-ahead log for a catch-up.
+- [Waits for bases and writers](waits-for-bases-and-writers.md): two shortened waits gave wrong answers.
+- [Older snapshots](older-snapshots.md): rewritten rows are frozen for readers that began earlier.
 
 ## Conflicts and tokens
 
@@ -60,6 +69,16 @@ and *witness* for history sample.
 - [Edit tokens](tokens.md): safety is in the row, and messages provide only liveness.
 - [Token transfers](token-transfers.md): a transfer waits for its base, and does not rank as an edit.
 - [Table tokens](table-tokens.md): one call acquires a table's tokens in windows of keys.
+- [Redundant losers](redundant-losers.md): which conflicts the head office closes by itself.
+- [Edited again](edited-again.md): change IDs, not clocks, tell whether a row changed after its conflict.
+- [The scope of a resolution](resolution-scope.md): markers attribute deferred triggers, and confine `is_merging()`.
+- [Evicted duplicates](evicted-duplicates.md): a delete takes equal evicted rows with it.
+- [Optimistic locks](optimistic-locks.md): why a counter does not notice a winner, and what is logged.
+- [Deferrable rechecks](deferrable-rechecks.md): apply runs PostgreSQL's own check.
+- [Orphans](orphans.md): acceptances, `NOT VALID` foreign keys and local tables.
+- [Local cascades](local-cascades.md): a foreign key keeps its actions, and a trigger repeats them for applied changes.
+- [Automatic set-aside](automatic-set-aside.md): which rejected rows become conflicts without an operator.
+- [Recalling a holder](holder-recall.md): a connected holder is stopped before its retirement.
 
 ## Comparison and recovery
 
@@ -67,6 +86,13 @@ and *witness* for history sample.
 - [Anti-entropy](anti-entropy.md): neighbors compare key ranges in short MVCC snapshots, and deliver lost changes.
 - [Rollback detection](rollback-detection.md): neighbors compare histories on each connection, and a clone or a rollback halts.
 - [Retirement and adoption](retirement-and-adoption.md): a change's rank is fixed when it enters the network.
+- [Moves](bug-M1-move-conflicts.md): all marks count until a neighbor acknowledges a move.
+- [A lost first history](bug-L20-lost-first-history.md): rollbacks below a restored parent, and what stays undecidable.
+- [Copies and restores](copy-location.md): an agent halts at another location, and on a former primary.
+- [Key revocation](key-revocation.md): a rebuild revokes the office's earlier key.
+- [Lost retirements](lost-retirements.md): refusals are rows, and admission is simulated.
+- [Undecided rows](undecided-rows.md): `verify` counts what it cannot compare.
+- [Absent bases](absent-bases.md): a key that was changed behind the triggers is not spread.
 
 ## Set-up and operations
 
@@ -81,6 +107,11 @@ and *witness* for history sample.
 - [Packaging](packaging.md): a launcher sets the JVM's options and uses a class-data archive.
 - [Start-up](startup.md): what shortened an agent's start and reduced its memory.
 - [The local cluster](local-cluster.md): a SOCKS5 proxy simulates the links, so no test needs root.
+- [Statements of a migration](migration-statements.md): a list of accepted statements, and blocks that run only at the head office.
+- [Constraint names](migration-constraint-names.md): each office uses the head office's names.
+- [Active settings](active-settings.md): the server is asked for what it has loaded.
+- [Adding and removing tables](table-add-and-remove.md): a removal drains the table, and rows are published only with a proof.
+- [State of earlier releases](state-of-earlier-releases.md): what the upgrade can repair.
 
 ## Measurements and reviews
 
@@ -94,6 +125,8 @@ and *witness* for history sample.
 - [Speed review](speed-review.md): faults that the asynchronous log and pipelining had introduced.
 - [Unflushed state](unflushed-state.md): reports that a crash could have made untrue.
 - [Final review of 0.1.0](final-review.md): faults in that release's last changes.
+- [History checks in the simulation](history-simulation.md): what running them there found.
+- [Test time](test-time.md): what made the suite slow, and two causes of flaky tests.
 
 ## Bugs
 

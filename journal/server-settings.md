@@ -1,17 +1,27 @@
-# The server's active settings
+# Server settings
 
-Covers A2.
+## Problem
 
-**Problem.** Applied rows must get the time zone and date order of an application that sets neither. The JDBC driver replaces both at login, so
-0.3.0 read `pg_file_settings`. That view omits the command line, and includes edits that were never reloaded.
+The benchmarks tuned PostgreSQL, and nothing tuned a user's server. These figures are from the profile of commit c697abc on hosts with
+4 cores and 16 GiB, for a catch-up of 2 million rows. They were not measured again for this decision.
 
-| Option | Result |
-|---|---|
-| Log in without those parameters | Exact, but by reading, the driver has no such option, and TLS prevents filtering its packet |
-| Ignore files that are newer than `pg_conf_load_time()` | An unrelated `ALTER SYSTEM` would hide the active value in the same file, and file times have whole seconds |
-| **Read `postmaster.opts`, then the files, once after each load, and store the result** | Chosen |
+| `shared_buffers`, `max_wal_size` | Catch-up, s | WAL, GB | Crash recovery minutes later, s |
+|---|---|---|---|
+| 128MB, 1GB (stock) | 159 | 27 | 1 to 2 |
+| 4GB, 8GB | 46 | 8.3 | 46 to 52 |
+| 4GB, 8GB, lz4 | 54 | 3.7 | not measured |
+| 7GB, 32GB, lz4 | 46 | 1.6 | 90 to 98 |
 
-A session that began after the load has the exact date order in its reset value, so that comes first.
+By itself, on PostgreSQL alone, `max_wal_size = 16GB` took the same work from 93 s to 36 to 48 s. Both settings tuned gave 17 to 24 s.
 
-**What remains.** The agent records the values at its start, and within 5 s of a reload. If the time zone is edited between a load and that
-moment, and not reloaded, the edit is taken for the active value until the next load. PostgreSQL shows no other trace of the loaded value to such a session.
+## Decision
+
+A quarter of the memory up to 8 GB, and a quarter of the free disk up to 16 GB. At 8 GB a checkpoint starts after 4.2 GB, inside a
+catch-up that needs about 5 GB, so pages are logged twice and recovery reads more. At 16 GB it should fit; that is reasoning, not a measurement.
+`checkpoint_timeout` stays at 5 minutes and the agent may checkpoint, which bounds recovery afterwards. lz4 stays off: it gained no time.
+
+`initdb` writes the stock values into `postgresql.conf`, so "the source is a file" does not mean "chosen". A value counts as chosen if
+it differs, is in another file or appears twice. The JVM's memory is the wrong host's for a remote server, so a superuser's probe runs there.
+
+`replay-four-cores.md` measured this rule, raised the share of the disk to two fifths and added `wal_compression = lz4`.
+`replay-limits.md` raised the share of the memory to two fifths.

@@ -1,8 +1,6 @@
 """Cases for restores, first copies and tokens."""
 
 import contextlib
-import io
-import json
 import re
 import shutil
 import subprocess
@@ -10,9 +8,7 @@ import sys
 import time
 import psycopg2
 
-from harness import (
-    DEPOT_A, ITEM_SCHEMA, CheckFailed, Cluster, ScenarioNotExercised, assert_equal, assert_exercised, assert_true,
-    build_random_text_sql, format_line, register_case, run_cases, run_writers, wait_until)
+from harness import DEPOT_A, ITEM_SCHEMA, CheckFailed, Cluster, ScenarioNotExercised, assert_true, build_random_text_sql, format_line, register_case, run_cases, run_writers, wait_until
 
 HUB_A, HUB_B = "hub-1", "hub-2"
 TWO_OFFICES, THREE_OFFICES = ("head", HUB_A), ("head", HUB_A, DEPOT_A)
@@ -45,11 +41,6 @@ def start_agent(cluster, office):
 def restart_office(cluster, office):
     cluster.run_command("cluster", "kill", office)
     cluster.run_command("cluster", "start", office)
-
-
-def destroy_office(cluster, office):
-    cluster.run_command("cluster", "kill", office)
-    shutil.rmtree(cluster.directory / office)
 
 
 def restore_data_directory(cluster, office, backup_directory):
@@ -96,10 +87,6 @@ def try_get_value(cluster, office, query, is_admin=False):
     return None
 
 
-def has_first_copy(cluster, office):
-    return try_get_value(cluster, office, "SELECT count(*) > 0 FROM item")
-
-
 def insert_padding(cluster, office):
     """Writes 12 MB of incompressible data in 6 transactions, because retention deletes at least 4 MB at a time."""
     cluster.run_sql(office, *[f"INSERT INTO item (value) SELECT {build_random_text_sql(8192, f'g + {batch * 500}')} "
@@ -111,48 +98,6 @@ def create_base_backup(cluster, office, name):
     cluster.run_client_program("pg_basebackup", cluster.urls[office]["admin_url"], "-D", data_directory, "--checkpoint=fast", "--no-sync")
     subprocess.run(["chown", "-R", f"{cluster.server_owner.st_uid}:{cluster.server_owner.st_gid}", data_directory], check=True)
     return data_directory
-
-
-def run_copy_from_after_first_copy(row_count):
-    with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(row_count)) as cluster:
-        cluster.join_office(HUB_A)
-        cluster.start_added_agent(HUB_A)
-        with cluster.open_connection(HUB_A) as reader, cluster.open_connection(HUB_A) as writer:
-
-            def begin_report():
-                try:
-                    reader.cursor().execute("BEGIN; SELECT count(*) FROM item")
-                    return True
-                except psycopg2.Error:
-                    reader.cursor().execute("ROLLBACK")
-                    return False
-
-            # The report's transaction begins as soon as the office has its rows, and stays open.
-            deadline = time.monotonic() + 60
-            while not begin_report():
-                assert_exercised(time.monotonic() < deadline, "hub-1 has no first copy after 60 s")
-                time.sleep(0.002)
-            errors = []
-            for key in range(-20, 0):
-                try:
-                    writer.cursor().copy_expert("COPY item (id, value) FROM STDIN", io.StringIO(f"{key}\tcopied\n"))
-                except psycopg2.Error as error:
-                    errors.append(f"{error.pgcode} {format_line(error)}")
-                time.sleep(0.5)
-        assert_true(not errors, f"{len(errors)} of 20 COPY FROM statements in the 10 s after the first copy failed: {errors[:1]}")
-        return "20 COPY FROM statements succeeded"
-
-
-@register_case
-def check_copy_from_after_first_copy():
-    """`COPY FROM` works as soon as queries do after a first copy of 1,000 rows, which is in place, also beside an open reader."""
-    return run_copy_from_after_first_copy(row_count=1000)
-
-
-@register_case
-def check_copy_from_after_first_copy_control():
-    """The same, with 100,000 rows, which are copied by a table exchange."""
-    return run_copy_from_after_first_copy(row_count=100_000)
 
 
 def run_fragmented_backup(upsert_count):

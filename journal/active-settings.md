@@ -1,0 +1,17 @@
+# The server's active settings
+
+Covers A2.
+
+**Problem.** Applied rows must get the time zone and date order of an application that sets neither. The JDBC driver replaces both at login, so
+0.3.0 read `pg_file_settings`. That view omits the command line, and includes edits that were never reloaded.
+
+| Option | Result |
+|---|---|
+| Log in without those parameters | Exact, but by reading, the driver has no such option, and TLS prevents filtering its packet |
+| Ignore files that are newer than `pg_conf_load_time()` | An unrelated `ALTER SYSTEM` would hide the active value in the same file, and file times have whole seconds |
+| **Read `postmaster.opts`, then the files, once after each load, and store the result** | Chosen |
+
+A session that began after the load has the exact date order in its reset value, so that comes first.
+
+**What remains.** The agent records the values at its start, and within 5 s of a reload. If the time zone is edited between a load and that
+moment, and not reloaded, the edit is taken for the active value until the next load. PostgreSQL shows no other trace of the loaded value to such a session.
