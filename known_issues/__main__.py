@@ -1,4 +1,4 @@
-"""Runs the cases of the README's known issues as expected failures. Run it from the project's root."""
+"""Runs the cases of docs/known-issues.md as expected failures. Run it from the project's root."""
 
 import argparse
 import os
