@@ -19,7 +19,7 @@ The parent cannot know, so the agent decides before it connects. The database st
 
 `AgentLocation` combines them: a second copy needs another agent **and** another database. A block copy of a machine changes only the host name.
 That name counts by itself in the initial UTS namespace, whose inode is a constant of the kernel, and so not in a container. `AgentLocationTest` has
-the 20 scenarios. One run outside the suite gave a real agent a new UTS namespace and host name at each of four starts. It resumed three times on the original
+the 21 scenarios. One run outside the suite gave a real agent a new UTS namespace and host name at each of four starts. It resumed three times on the original
 volumes, and halted on their copy.
 
 The halt is the existing one of a clone, so `office recover` ends it. It also works before the agent's first start.

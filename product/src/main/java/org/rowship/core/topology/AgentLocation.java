@@ -50,8 +50,9 @@ public record AgentLocation(
     boolean hasOtherAddress = !databaseAddress.equals(recorded.databaseAddress);
     if (hasOtherAddress
         && !host.name.equals(recorded.host.name)
-        && database.equals(recorded.database)) {
-      // Block copies of a container's volumes keep their paths, inodes and file times.
+        && database.hasFilesOf(recorded.database)) {
+      // Block copies of a container's volumes keep their paths, inodes and file times, also if they
+      // are promoted.
       return true;
     }
     boolean isOtherAgent =

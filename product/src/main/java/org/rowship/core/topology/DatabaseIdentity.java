@@ -1,5 +1,6 @@
 package org.rowship.core.topology;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,12 @@ public record DatabaseIdentity(String lineage, long timeline, @Nullable Long fil
   /** Returns false only if {@code earlier} has the same files, or a block copy of them. */
   public boolean mayBeCopyOf(DatabaseIdentity earlier) {
     return filesCreatedAt == null || !equals(earlier);
+  }
+
+  /** Returns whether this has the files of {@code earlier} or their block copy, on any timeline. */
+  boolean hasFilesOf(DatabaseIdentity earlier) {
+    return lineage.equals(earlier.lineage)
+        && Objects.equals(filesCreatedAt, earlier.filesCreatedAt);
   }
 
   /** Returns whether this is a promoted standby or backup of {@code earlier}. */

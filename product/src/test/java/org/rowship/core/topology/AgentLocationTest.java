@@ -31,6 +31,7 @@ class AgentLocationTest {
     "block copies of both volumes, false, origin path address, true",
     "new container after a promotion, true, origin name files timeline address, false",
     "container on block copies of both volumes, true, origin name address, true",
+    "container on promoted block copies, true, origin name address timeline, true",
     "staging container, true, origin name inodes keyTime lineage, true",
     "staging container of the same name, true, origin inodes keyTime address, true",
   })
