@@ -18,6 +18,9 @@ stores them by name. They travel in the map of table digests, because a relay of
 | No bounds, and a trigger that refuses foreign values | See [W17](bug-W17-setval-outside-range.md). So `loaddata` on a schema without `django_migrations` needs the declaration |
 | For F6, a patch of Django's models | Each project would need it, also for third-party applications with an `AutoField` |
 
+A head office of format 3 sends no modes, so an upgraded office waits for a declaration instead of repeating the guess. In the other direction, `table add` refuses a mode that
+an office of format 3 would ignore.
+
 **The range moved.** Drawing the default from the old range would have given keys below the earlier `next_key()` values of an upgraded table, and a clock of only
 10,000 a second. The range is now the top eighth of the office's keys, with a clock of 100,000 a second for 89 years. `next_key()` reaches it in 2087.
 Unlike `next_key()`, two tables can now get equal keys, as in plain PostgreSQL.

@@ -14,6 +14,9 @@ span are stale. The agent keeps those intervals, so a second restart does not re
 All sequences get one floor: the earlier floor, plus the clock's progress, plus what was drawn. It rises with the time of the restore, also if a sequence is ahead of the clock.
 The token guard uses it to tell which keys no earlier incarnation can have issued.
 
+**A wrong assumption.** `setval(sequence, max(id))` used to fail, because a default's keys were outside the range. They are now inside it, so after a restore that call put the sequence
+back onto the lost keys. A key's default and the agent therefore advance again if a sequence is below the floor.
+
 **Not built.** A login event trigger would spare the `40001` on PostgreSQL 17 and 18 only, and its failure would block all logins.
 
 **Cost.** A direct `nextval` before the advance gets `40001`, also after a plain restart. A crash moves a sequence by 32 values, which looks like as many draws. So a key of another table's sequence can fall into a stale

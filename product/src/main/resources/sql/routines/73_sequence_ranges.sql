@@ -25,27 +25,35 @@ CREATE OR REPLACE FUNCTION rowship.compute_current_floor(clock bigint) RETURNS b
 RETURN greatest(clock,
   pg_sequence_last_value('rowship.range_floor') + rowship.compute_counter_jump(clock, pg_sequence_last_value('rowship.range_clock'), 1::int8 << 33));
 
--- Sets the ranged sequences to a common floor, once in each incarnation. A later restore of one backup gets a higher floor.
+-- setval can put a sequence below the floor, as a tool does that resets it to the table's highest key after a restore.
+CREATE OR REPLACE FUNCTION rowship.needs_advance() RETURNS boolean LANGUAGE sql
+RETURN NOT rowship.are_ranges_advanced() OR EXISTS (SELECT FROM rowship.list_ranged_sequences() WHERE counter < pg_sequence_last_value('rowship.range_floor'));
+
+-- Sets the ranged sequences to a common floor if that is needed. A later restore of one backup gets a higher floor.
 CREATE OR REPLACE FUNCTION rowship.advance_sequence_ranges() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   -- Exceeds what concurrent callers draw between the read and setval.
   margin constant bigint := 10000;
   clock bigint := rowship.get_range_clock();
-  new_floor bigint := rowship.compute_current_floor(clock);
-  earlier_floor bigint := pg_sequence_last_value('rowship.range_floor');
+  new_floor bigint;
+  earlier_floor bigint;
   span bigint;
 BEGIN
   -- The lock excludes a second caller. The exception releases it at once.
   LOCK TABLE rowship.range_lock IN EXCLUSIVE MODE;
-  IF NOT rowship.are_ranges_advanced() THEN
+  IF rowship.needs_advance() THEN
+    new_floor := rowship.compute_current_floor(clock);
+    earlier_floor := pg_sequence_last_value('rowship.range_floor');
     -- A sequence that was set near its end must not exhaust the others.
     SELECT greatest(new_floor, max(greatest(counter, new_floor + counter - greatest(earlier_floor, start_counter)) + increment)) + margin
     INTO new_floor FROM rowship.list_ranged_sequences() WHERE counter < 7::int8 << 45;
     -- Each sequence is read just before it is set, so the span includes concurrent calls.
     SELECT max(position - p.counter) INTO span
     FROM rowship.list_ranged_sequences() s LEFT JOIN rowship.sequence_position p USING (sequence), rowship.raise_sequence(sequence, new_floor) position;
-    PERFORM setval('rowship.unrecorded_span', greatest(span, 0)), setval('rowship.range_floor', new_floor),
+    -- The first advance of an incarnation has seen all stale values.
+    PERFORM setval('rowship.unrecorded_span', greatest(span, 0)) WHERE NOT rowship.are_ranges_advanced();
+    PERFORM setval('rowship.range_floor', new_floor),
       setval('rowship.range_clock', greatest(clock, pg_sequence_last_value('rowship.range_clock'))), setval('rowship.range_origin', rowship.get_origin());
   END IF;
   RAISE SQLSTATE 'RS999';
@@ -79,10 +87,11 @@ $$;
 CREATE OR REPLACE FUNCTION rowship.record_sequence_positions() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10ms' SET jit = off AS $$
 BEGIN
+  PERFORM rowship.advance_sequence_ranges() WHERE rowship.needs_advance();
   DELETE FROM rowship.sequence_position WHERE sequence NOT IN (SELECT seqrelid FROM pg_sequence WHERE seqmin = rowship.get_range_start());
   INSERT INTO rowship.sequence_position AS p
   SELECT sequence, rowship.get_origin(), counter FROM rowship.list_ranged_sequences()
-  WHERE rowship.are_ranges_advanced() AND (sequence, rowship.get_origin(), counter) NOT IN (SELECT sequence, origin, counter FROM rowship.sequence_position)
+  WHERE (sequence, rowship.get_origin(), counter) NOT IN (SELECT sequence, origin, counter FROM rowship.sequence_position)
   ON CONFLICT (sequence) DO UPDATE SET (origin, counter, stale_counters) = (excluded.origin, excluded.counter, rowship.get_stale_counters(p));
 EXCEPTION WHEN lock_not_available OR internal_error OR insufficient_privilege THEN
 END $$;
@@ -149,4 +158,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION rowship.advance_sequence_ranges, rowship.raise_sequence, rowship.record_sequence_positions, rowship.list_ranged_sequences,
-  rowship.add_sequence_position, rowship.is_fresh_key, rowship.is_stale_key, rowship.has_stale_suffix FROM PUBLIC;
+  rowship.needs_advance, rowship.add_sequence_position, rowship.is_fresh_key, rowship.is_stale_key, rowship.has_stale_suffix FROM PUBLIC;

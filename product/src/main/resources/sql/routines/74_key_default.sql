@@ -34,11 +34,16 @@ CREATE OR REPLACE FUNCTION rowship.draw_key(sequence regclass) RETURNS bigint
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   options record := pg_sequence_parameters(sequence);
+  key bigint;
 BEGIN
   IF options.minimum_value = rowship.get_range_start() THEN
-    IF NOT rowship.are_ranges_advanced() THEN
-      PERFORM rowship.advance_sequence_ranges();
+    IF rowship.are_ranges_advanced() THEN
+      key := nextval(sequence);
+      IF key - rowship.get_range_start() > pg_sequence_last_value('rowship.range_floor') THEN
+        RETURN key;
+      END IF;
     END IF;
+    PERFORM rowship.advance_sequence_ranges();
     RETURN nextval(sequence);
   ELSIF options.increment < 9223372036854775807 THEN
     RETURN rowship.next_key();

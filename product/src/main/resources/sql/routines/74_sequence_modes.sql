@@ -27,7 +27,7 @@ BEGIN
     PERFORM rowship.record_original_value(sequence::text, last_value);
   END IF;
   IF mode = 'ranged' THEN
-    PERFORM rowship.advance_sequence_ranges();
+    PERFORM rowship.advance_sequence_ranges() WHERE NOT rowship.are_ranges_advanced();
     start_counter := rowship.compute_current_floor(rowship.get_range_clock());
     EXECUTE format('ALTER SEQUENCE %s AS bigint INCREMENT %s NO CYCLE MINVALUE %s MAXVALUE %s START %s RESTART', sequence, increment,
       rowship.get_range_start(), rowship.get_range_start() | ((1::int8 << 48) - 1), rowship.get_range_start() + start_counter);

@@ -70,9 +70,13 @@ final class RestoredKeysIT {
     }
     restoreSnapshot(copy);
     cluster.execute("depot", "INSERT INTO item DEFAULT VALUES");
+    long lostKey = cluster.queryLong("head", "SELECT min(id) FROM item");
+    cluster.execute(
+        "depot",
+        "SELECT setval('item_id_seq', %d); INSERT INTO item DEFAULT VALUES".formatted(lostKey - 1));
     cluster.start("depot", AGENT);
     cluster.waitUntilConverged();
-    assertThat(cluster.queryLong("head", "SELECT count(*) FROM item")).isEqualTo(3);
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM item")).isEqualTo(4);
     assertThat(cluster.queryLong("head", "SELECT count(*) FROM badge")).isEqualTo(2);
   }
 
