@@ -32,6 +32,8 @@ an office that was rebuilt since that migration. Telling those apart needs a rec
 
 ## Wrong guesses
 
+- The delay ran across blockages less than 10 s apart, so a row could be set aside 2 s after its rejection, while its origin corrected it. Only a
+  blockage that follows a set-aside now inherits the elapsed time.
 - The head office's replacement was expected to unblock the origin's migration. It is behind that migration in its channel, so
   the origin always sets the row aside too. Its delete then lost to the head office's row, as a second open conflict. The merger
   now closes such a delete.

@@ -4,14 +4,16 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Decides when an office sets rejected rows aside by itself. A source is a channel, a snapshot or
  * the next migration. Its origin or an operator first gets time to correct the cause.
  */
 public final class SetAsideSchedule {
-  /** A source that is blocked again within this time has more such rows, which need not wait. */
+  /**
+   * A source that is blocked again within this time of a set-aside has more such rows, which need
+   * not wait.
+   */
   private static final Duration EXPIRY = Duration.ofSeconds(10);
 
   /** A source counts as blocked until its next attempt has committed. */
@@ -22,6 +24,8 @@ public final class SetAsideSchedule {
 
   private static final class Blockage {
     private final long startNanos;
+    private long id;
+    private boolean hasFoundRows;
     private long seenAtNanos;
     private long nextSearchNanos;
     private long backoffNanos = MIN_BACKOFF.toNanos();
@@ -35,21 +39,31 @@ public final class SetAsideSchedule {
   private final Map<Integer, Blockage> blockagesBySourceId = new HashMap<>();
 
   /**
-   * Takes the sources that a row blocks now, and returns those to search. The other offices wait a
-   * third longer than the head office, whose replacement can keep the row's earlier version.
+   * Takes the sources that a row blocks now, each with an ID that is new for each blockage, and
+   * returns those to search. The other offices wait a third longer than the head office, whose
+   * replacement can keep the row's earlier version.
    */
   public List<Integer> findDueSources(
-      Set<Integer> blockedIds, Duration delay, boolean isHeadOffice, long nowNanos) {
-    blockedIds.forEach(
-        id ->
-            blockagesBySourceId.computeIfAbsent(id, key -> new Blockage(nowNanos)).seenAtNanos =
-                nowNanos);
+      Map<Integer, Long> blockageIdsBySourceId,
+      Duration delay,
+      boolean isHeadOffice,
+      long nowNanos) {
+    blockageIdsBySourceId.forEach(
+        (sourceId, blockageId) -> {
+          Blockage blockage = blockagesBySourceId.get(sourceId);
+          if (blockage == null || (blockage.id != blockageId && !blockage.hasFoundRows)) {
+            blockage = new Blockage(nowNanos);
+            blockagesBySourceId.put(sourceId, blockage);
+          }
+          blockage.id = blockageId;
+          blockage.seenAtNanos = nowNanos;
+        });
     blockagesBySourceId
         .values()
         .removeIf(blockage -> nowNanos - blockage.seenAtNanos > EXPIRY.toNanos());
     long delayNanos = (isHeadOffice ? delay : delay.plus(delay.dividedBy(3))).toNanos();
     return blockagesBySourceId.entrySet().stream()
-        .filter(entry -> blockedIds.contains(entry.getKey()))
+        .filter(entry -> blockageIdsBySourceId.containsKey(entry.getKey()))
         .filter(entry -> nowNanos - entry.getValue().startNanos >= delayNanos)
         .filter(entry -> nowNanos - entry.getValue().nextSearchNanos >= 0)
         .map(Map.Entry::getKey)
@@ -63,6 +77,7 @@ public final class SetAsideSchedule {
       return;
     }
     blockage.seenAtNanos = nowNanos;
+    blockage.hasFoundRows = hasFoundRows;
     blockage.nextSearchNanos =
         nowNanos + (hasFoundRows ? MIN_PAUSE.toNanos() : blockage.backoffNanos);
     blockage.backoffNanos =

@@ -3,9 +3,9 @@ package org.rowship.operations.conflict;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.rowship.coordination.migration.MigrationStore;
 import org.rowship.core.conflict.SetAsideSchedule;
 import org.rowship.platform.database.ConnectionPool;
@@ -46,18 +46,21 @@ public final class AutomaticSetAside {
   }
 
   public void setDueRowsAside() throws SQLException, InterruptedException {
-    Set<Integer> blockedIds = new HashSet<>();
+    Map<Integer, Long> blockageIds = new HashMap<>();
     for (ChannelStatus status : replication.getBlockedChannels()) {
       if (ApplyFailure.describesRejection(status.cause())) {
-        blockedIds.add(status.officeId());
+        blockageIds.put(status.officeId(), status.blockedAt().toEpochMilli());
       }
     }
     if (pool.call(MigrationStore::hasViolatingRows)) {
-      blockedIds.add(MIGRATION_SOURCE_ID);
+      blockageIds.put(
+          MIGRATION_SOURCE_ID, pool.call(MigrationStore::readPendingVersion).longValue());
     }
-    Duration delay = blockedIds.isEmpty() ? Duration.ZERO : pool.call(AutomaticSetAside::readDelay);
+    Duration delay =
+        blockageIds.isEmpty() ? Duration.ZERO : pool.call(AutomaticSetAside::readDelay);
     for (int sourceId :
-        schedule.findDueSources(blockedIds, delay, replication.isHeadOffice(), System.nanoTime())) {
+        schedule.findDueSources(
+            blockageIds, delay, replication.isHeadOffice(), System.nanoTime())) {
       boolean hasFoundRows = trySetAside(sourceId);
       schedule.recordSearch(sourceId, hasFoundRows, System.nanoTime());
     }

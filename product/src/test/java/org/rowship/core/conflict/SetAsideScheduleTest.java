@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
@@ -17,11 +17,14 @@ class SetAsideScheduleTest {
       boolean isHeadOffice, IntPredicate isBlocked, boolean findsRows) {
     SetAsideSchedule schedule = new SetAsideSchedule();
     List<Integer> seconds = new ArrayList<>();
+    long blockageId = 0;
     for (int second = 0; second <= 200; second++) {
       long nowNanos = Duration.ofSeconds(second).toNanos();
-      Set<Integer> blockedIds = isBlocked.test(second) ? Set.of(SOURCE_ID) : Set.of();
+      blockageId += isBlocked.test(second) ? 0 : 1;
+      Map<Integer, Long> blockageIds =
+          isBlocked.test(second) ? Map.of(SOURCE_ID, blockageId) : Map.of();
       for (int id :
-          schedule.findDueSources(blockedIds, Duration.ofMinutes(1), isHeadOffice, nowNanos)) {
+          schedule.findDueSources(blockageIds, Duration.ofMinutes(1), isHeadOffice, nowNanos)) {
         seconds.add(second);
         schedule.recordSearch(id, findsRows, nowNanos);
       }
@@ -43,6 +46,12 @@ class SetAsideScheduleTest {
                 second -> second <= 60 || second == 65 || (second >= 100 && second <= 160),
                 true))
         .containsExactly(60, 65, 160);
+  }
+
+  @Test
+  void rowAfterACorrectedOneGetsTheWholeDelay() {
+    assertThat(listSearchSeconds(true, second -> second != 50 && second <= 111, true))
+        .containsExactly(111);
   }
 
   @Test
