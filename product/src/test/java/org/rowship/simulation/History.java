@@ -211,7 +211,7 @@ final class History {
                     List.of(
                         row.winner().stamp(),
                         Arrays.toString(row.winner().values()),
-                        Sets.difference(row.getLoserIds(Loser::isReported), ambiguousIds)));
+                        row.getLoserIds(Loser::isReported)));
     check(
         Promise.CONVERGENCE,
         describe.apply(disk).equals(describe.apply(other)),
@@ -261,21 +261,16 @@ final class History {
             .map(Change::id)
             .toList();
     Set<ChangeId> losers = Set.copyOf(heads.subList(1, heads.size()));
-    Set<ChangeId> toleratedIds = Sets.intersection(bases, ambiguousIds);
     check(
         Promise.CONFLICT_DETECTION,
         row != null
             && row.winner().id().equals(heads.get(0))
-            && Sets.difference(
-                    row.getLoserIds(
-                        visibleIds.containsAll(bases) ? Loser::isReported : loser -> true),
-                    toleratedIds)
+            && row.getLoserIds(visibleIds.containsAll(bases) ? Loser::isReported : loser -> true)
                 .equals(losers),
         () -> "expected the heads " + heads + " in " + row);
     if (row != null) {
       Set<ChangeId> reportedIds = row.getLoserIds(Loser::isReported);
-      for (ChangeId id :
-          Sets.difference(Sets.union(reportedIds, row.supersededIds()), toleratedIds)) {
+      for (ChangeId id : Sets.union(reportedIds, row.supersededIds())) {
         check(
             Promise.CONFLICT_DETECTION,
             changesByKey.get(row.winner().key()).stream()
