@@ -61,7 +61,7 @@ final class RetireCommand extends ReportCommand {
                       result.dryRun() ? "Would retire" : "Retired",
                       result.office(),
                       Units.formatCount(result.tokenCount()),
-                      result.acceptsLateEdits() ? "kept in the conflict log" : "refused"));
+                      result.acceptsLateEdits() ? "accepted, but lose every conflict" : "refused"));
     }
     return 0;
   }

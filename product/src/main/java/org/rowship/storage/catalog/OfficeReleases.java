@@ -12,15 +12,6 @@ import org.rowship.platform.database.Sql;
 public final class OfficeReleases {
   private OfficeReleases() {}
 
-  /**
-   * Returns the names of the offices for which a feature of format {@code minVersion} must wait.
-   */
-  public static List<String> findOutdatedOffices(Connection connection, int minVersion)
-      throws SQLException {
-    return Sql.queryStrings(
-        connection, "SELECT unnest(rowship.get_outdated_offices(?))", minVersion);
-  }
-
   public static List<OfficeRelease> readReleases(Connection connection) throws SQLException {
     return Sql.query(
         connection,
