@@ -71,7 +71,7 @@ BEGIN
     'check or not-null constraints', ARRAY(
       SELECT 'constraint ' || conname FROM pg_constraint WHERE contype IN ('c', 'x') AND (conrelid = relation OR contypid = ANY (types))
       UNION SELECT 'not null ' || attname FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND attnotnull
-      UNION SELECT 'not null ' || oid::regtype FROM pg_type WHERE oid = ANY (types) AND typnotnull),
+      UNION SELECT 'not null ' || oid::regtype FROM pg_type WHERE oid = ANY (types) AND typnotnull ORDER BY 1),
     'deferrability of a constraint', EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (tree) AND NOT indimmediate AND NOT rowship.is_reindex_copy(pg_index)),
     'references that depend on the time zone', ARRAY(SELECT column_name FROM rowship.find_unstable_references(relation) ORDER BY 1),
     'cascades into local tables', ARRAY(SELECT rowship.get_local_cascades(relation)));
