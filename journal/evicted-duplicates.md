@@ -20,3 +20,9 @@ already, and every office logs it. Rows that differ in any value, such as a crea
 A single delete from such a table rose from 41 to 45 µs (best of 4 loops, on a busy machine).
 
 **Test.** `ApplicationConflictIT.deletingALinkDeletesItsEvictedDuplicate`.
+
+## The index that stalled apply
+
+The first index was `(table_id, md5(row_values))`, partial on open evictions. With stale statistics, the planner used it to look up entries by key, and so read
+all of a table's evictions for each key. One run of `CollisionRecoveryIT` stayed in that query for over 8 minutes; two earlier runs had passed. The index now has
+only the hash, which no other query names.

@@ -32,3 +32,5 @@ uses little. Sharing a server would save about one cluster start for each class.
 
 A longer temporary directory broke Chromium, whose socket path must fit 108 bytes. A build directory that does not end in `target` made ArchUnit take
 the tests for product code.
+
+`SnapshotBackfillIT` compares the offices' recorded table definitions, in which one list came from a `UNION` without an order. It is now sorted.

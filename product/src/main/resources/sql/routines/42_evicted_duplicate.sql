@@ -24,8 +24,8 @@ CREATE OR REPLACE FUNCTION rowship.delete_evicted_duplicates(deleted_table_id in
 DECLARE
   duplicate_id bigint;
 BEGIN
-  FOR duplicate_id IN SELECT v.conflict_id FROM rowship.violation v
-    WHERE v.cause = 'eviction' AND v.is_head AND v.table_id = deleted_table_id AND md5(v.row_values) = md5(deleted_values)
+  FOR duplicate_id IN SELECT v.conflict_id FROM (SELECT * FROM rowship.violation WHERE md5(row_values) = md5(deleted_values) OFFSET 0) v
+    WHERE v.cause = 'eviction' AND v.is_head AND v.table_id = deleted_table_id
       AND v.row_values = deleted_values AND v.is_reported
       AND (v.token_holder = 0 OR v.token_holder = rowship.get_office_id() AND rowship.is_token_usable(v.origin, v.counter))
       AND (v.origin, v.counter) = (SELECT d.origin, d.counter FROM rowship.find_tombstone(v.table_id, v.key) d)
