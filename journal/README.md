@@ -126,6 +126,8 @@ and *witness* for history sample.
 - [Unflushed state](unflushed-state.md): reports that a crash could have made untrue.
 - [Final review of 0.1.0](final-review.md): faults in that release's last changes.
 - [History checks in the simulation](history-simulation.md): what running them there found.
+- [Earlier figures](earlier-figures.md): the measurements of 0.2.0 and 0.3.0, with 40 offices and against native replication.
+- [The cost of the fixes](cost-of-fixes.md): 0.4.0 against 0.3.0.
 - [Test time](test-time.md): what made the suite slow, and two causes of flaky tests.
 
 ## Bugs
