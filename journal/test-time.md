@@ -17,6 +17,8 @@ that most of the time was spent waiting: ten forks, each commit of about 50 serv
 In that run, agents took 14 of 32 cores, and their database sessions 4. An agent's start cost about 4 CPU seconds, of which the C1 compiler took one.
 Beyond that the profile was flat. 28 forks gave a load average of 150, so the default is 20 for 32 cores.
 
+With all of these, and about 110 more integration tests, `.ci/run` took 9 minutes 57 s in one run, beside a fault test on 4 of the cores.
+
 **Not built:** one injected clock, and a shared server for tests that need only SQL. The suite is bound by CPU now, and a test that waits for a timeout
 uses little. Sharing a server would save about one cluster start for each class.
 
