@@ -1,5 +1,9 @@
 package org.rowship.core.shipping;
 
+import static org.rowship.core.shipping.MessageTypes.CHANGED_ORIGINS;
+import static org.rowship.core.shipping.MessageTypes.HELLO;
+import static org.rowship.core.shipping.MessageTypes.SHORT_HELLO;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,9 +20,6 @@ import org.rowship.core.version.VersionVector;
 
 /** The part of {@link MessageCodec} for each {@link Message.HandshakeMessage}. */
 final class HandshakeCodec {
-  static final int HELLO = 1;
-  static final int CHANGED_ORIGINS = 10;
-  static final int SHORT_HELLO = 11;
 
   /** A hello states its format as the chunk count of this payload ID, except in format 1. */
   private static final long FORMAT_VERSION_KEY = 0;

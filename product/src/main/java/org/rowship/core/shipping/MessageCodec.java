@@ -1,5 +1,14 @@
 package org.rowship.core.shipping;
 
+import static org.rowship.core.shipping.MessageTypes.ACKNOWLEDGEMENT;
+import static org.rowship.core.shipping.MessageTypes.CHANGED_ORIGINS;
+import static org.rowship.core.shipping.MessageTypes.CHUNK;
+import static org.rowship.core.shipping.MessageTypes.HELLO;
+import static org.rowship.core.shipping.MessageTypes.PROGRESS;
+import static org.rowship.core.shipping.MessageTypes.ROUTED;
+import static org.rowship.core.shipping.MessageTypes.SEGMENT;
+import static org.rowship.core.shipping.MessageTypes.SHORT_HELLO;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.rowship.core.codec.Decoder;
@@ -15,12 +24,6 @@ import org.rowship.core.topology.Office;
 
 /** Encodes each {@link Message} as a type number and its fields. */
 public final class MessageCodec {
-  ;
-  private static final int ACKNOWLEDGEMENT = 2;
-  private static final int PROGRESS = 3;
-  private static final int SEGMENT = 4;
-  private static final int CHUNK = 5;
-  private static final int ROUTED = 9;
 
   private static final int MAX_MESSAGES_PER_FRAME = 1 << 16;
 
@@ -86,8 +89,7 @@ public final class MessageCodec {
   private static Message decode(Decoder input) {
     int type = input.readInt("a message type", Integer.MAX_VALUE);
     return switch (type) {
-      case HandshakeCodec.HELLO, HandshakeCodec.CHANGED_ORIGINS, HandshakeCodec.SHORT_HELLO ->
-          HandshakeCodec.decode(type, input);
+      case HELLO, CHANGED_ORIGINS, SHORT_HELLO -> HandshakeCodec.decode(type, input);
       case ACKNOWLEDGEMENT ->
           new Acknowledgement(
               input.readLong("a frame count", Long.MAX_VALUE),

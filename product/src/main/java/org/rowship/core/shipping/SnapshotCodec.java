@@ -1,5 +1,11 @@
 package org.rowship.core.shipping;
 
+import static org.rowship.core.shipping.MessageTypes.SNAPSHOT_GROWTH;
+import static org.rowship.core.shipping.MessageTypes.SNAPSHOT_OFFER;
+import static org.rowship.core.shipping.MessageTypes.SNAPSHOT_PREFERENCE;
+import static org.rowship.core.shipping.MessageTypes.SNAPSHOT_REQUEST;
+import static org.rowship.core.shipping.MessageTypes.SNAPSHOT_START;
+
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
@@ -11,11 +17,6 @@ import org.rowship.core.shipping.Message.SnapshotStart;
 
 /** The part of {@link MessageCodec} for each {@link Message.SnapshotMessage}. */
 final class SnapshotCodec {
-  private static final int SNAPSHOT_OFFER = 6;
-  private static final int SNAPSHOT_REQUEST = 7;
-  private static final int SNAPSHOT_START = 8;
-  private static final int SNAPSHOT_GROWTH = 12;
-  private static final int SNAPSHOT_PREFERENCE = 13;
 
   private SnapshotCodec() {}
 
