@@ -66,7 +66,7 @@ public final class MembershipRules {
               && (parent == null || parent.retired() || startsCycle);
       offices.add(needsRepair ? office.withParent(headId) : office);
     }
-    return new Topology(offices);
+    return topology.withOffices(offices);
   }
 
   /** Returns {@code officeId} and its ancestors. It also ends in a cycle. */

@@ -1,13 +1,31 @@
 package org.rowship.core.topology;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The tree of offices, including retired ones. */
-public record Topology(List<Office> offices) {
+/**
+ * The tree of offices, including retired ones, and their fallbacks. An office's candidates are the
+ * offices that it may use as its uplink: its parent, and then its fallbacks.
+ */
+public record Topology(List<Office> offices, Fallbacks fallbacks) {
   public Topology {
     offices = List.copyOf(offices);
+  }
+
+  /** Creates a tree without fallbacks. */
+  public Topology(List<Office> offices) {
+    this(offices, Fallbacks.NONE);
+  }
+
+  public Topology withOffices(List<Office> newOffices) {
+    return new Topology(newOffices, fallbacks);
+  }
+
+  public Topology withFallbacks(Fallbacks newFallbacks) {
+    return new Topology(offices, newFallbacks);
   }
 
   public @Nullable Office findOffice(int officeId) {
@@ -57,6 +75,76 @@ public record Topology(List<Office> offices) {
       }
     }
     return neighborIds;
+  }
+
+  /**
+   * Returns the fallbacks that {@code officeId} can dial, in the order of preference. The head
+   * office and a retired office have none.
+   */
+  public List<Integer> getFallbackIds(int officeId) {
+    Office office = findOffice(officeId);
+    if (office == null || office.retired() || office.parentId() == Office.NONE) {
+      return List.of();
+    }
+    return fallbacks.getCurrentRow(officeId).fallbackIds().stream()
+        .filter(id -> id != officeId && id != office.parentId() && acceptsConnections(id))
+        .toList();
+  }
+
+  /** Returns the IDs of the parent, first, and of the fallbacks. */
+  public List<Integer> getCandidateIds(int officeId) {
+    List<Integer> candidateIds = new ArrayList<>();
+    if (getParentId(officeId) != Office.NONE) {
+      candidateIds.add(getParentId(officeId));
+    }
+    candidateIds.addAll(getFallbackIds(officeId));
+    return candidateIds;
+  }
+
+  /**
+   * Returns each office with which {@code officeId} can have a link: its neighbors, its fallbacks,
+   * and the offices whose fallback it is, in that order and without duplicates.
+   */
+  public List<Integer> getCandidateNeighborIds(int officeId) {
+    Set<Integer> ids = new LinkedHashSet<>(getNeighborIds(officeId));
+    ids.addAll(getFallbackIds(officeId));
+    for (Office office : offices) {
+      // The first condition only saves the searches of the second.
+      if (fallbacks.getCurrentRow(office.id()).fallbackIds().contains(officeId)
+          && getFallbackIds(office.id()).contains(officeId)) {
+        ids.add(office.id());
+      }
+    }
+    return List.copyOf(ids);
+  }
+
+  /** Returns whether {@code officeId} is a standby. One that has become the head office is not. */
+  public boolean isStandby(int officeId) {
+    return fallbacks.getCurrentRow(officeId).isStandby()
+        && getParentId(officeId) != Office.NONE
+        && acceptsConnections(officeId);
+  }
+
+  /**
+   * Returns a number that orders the offices as route roots, the lowest first: the head office, the
+   * standbys, and the others by depth, each group by ID. An unknown office is last.
+   */
+  public int getRank(int officeId) {
+    int group;
+    if (findOffice(officeId) == null) {
+      group = Office.MAX_ID + 1;
+    } else if (isStandby(officeId)) {
+      group = 1;
+    } else {
+      int depth = MembershipRules.getPathToRoot(this, officeId).size() - 1;
+      group = depth == 0 ? 0 : 1 + depth;
+    }
+    return group * (Office.MAX_ID + 1) + officeId;
+  }
+
+  private boolean acceptsConnections(int officeId) {
+    Office office = findOffice(officeId);
+    return office != null && !office.retired() && office.address() != null;
   }
 
   /** Returns the neighbor of {@code fromId} on the path to {@code toId}, or {@link Office#NONE}. */

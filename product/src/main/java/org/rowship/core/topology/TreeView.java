@@ -160,6 +160,6 @@ final class TreeView {
               row != null && row.retired()));
       offices.computeIfPresent(officeId, (id, office) -> office.withParent(parent.id()));
     }
-    topology = MembershipRules.repairTree(new Topology(List.copyOf(offices.values())));
+    topology = MembershipRules.repairTree(stored.withOffices(List.copyOf(offices.values())));
   }
 }

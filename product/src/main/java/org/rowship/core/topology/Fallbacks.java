@@ -1,0 +1,51 @@
+package org.rowship.core.topology;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The current and the former fallbacks of all offices. It is immutable. */
+public final class Fallbacks {
+  private static final Comparator<FallbackRow> ROW_ORDER =
+      Comparator.comparingInt(FallbackRow::officeId)
+          .thenComparingInt(FallbackRow::revision)
+          .thenComparingLong(FallbackRow::id);
+
+  public static final Fallbacks NONE = new Fallbacks(List.of());
+
+  private final List<FallbackRow> rows;
+  private final Map<Integer, FallbackRow> currentRowsByOfficeId = new TreeMap<>();
+
+  public Fallbacks(Collection<FallbackRow> rows) {
+    this.rows = rows.stream().distinct().sorted(ROW_ORDER).toList();
+    this.rows.forEach(row -> currentRowsByOfficeId.put(row.officeId(), row));
+  }
+
+  /** Returns the rows in force and the replaced ones. */
+  public List<FallbackRow> getRows() {
+    return rows;
+  }
+
+  public FallbackRow getCurrentRow(int officeId) {
+    FallbackRow row = currentRowsByOfficeId.get(officeId);
+    return row == null ? FallbackRow.ofDefault(officeId) : row;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Fallbacks fallbacks && rows.equals(fallbacks.rows);
+  }
+
+  @Override
+  public int hashCode() {
+    return rows.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return rows.toString();
+  }
+}
