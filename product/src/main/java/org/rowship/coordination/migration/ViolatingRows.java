@@ -98,25 +98,27 @@ public final class ViolatingRows {
 
   private static Result findRowsOnce(Connection connection, int officeId, LockBackoff backoff)
       throws SQLException {
-    int version = MigrationStore.readPendingVersion(connection);
-    int blockedVersion = MigrationProgress.read(connection).minApplied() + 1;
-    if (MigrationStore.readFailure(connection) == null
-        || blockedVersion > MigrationStore.readLastVersion(connection)) {
+    if (!isMigrationBlocked(connection)) {
       return new Result(List.of(), false);
     }
-    Migration migration =
-        MigrationStore.readMigration(connection, version == 0 ? blockedVersion : version);
-    VersionVector headVector = migration.headVersionVector();
-    String isUnseen =
-        StoredChanges.getUnknownCondition(headVector, "t._origin", "t._origin_counter");
-    // The head office has corrected each violating row that it had seen. That can still arrive.
-    String filter =
-        VersionVectorStore.APPLIED.read(connection).containsAll(headVector) ? "true" : isUnseen;
     ViolatingRows finder = new ViolatingRows(connection);
+    String filter;
+    String isUnseen;
     try {
+      // The blocked migration can commit until this transaction has its lock.
+      Catalog catalog = new MigrationTransaction(connection, officeId, backoff).getCatalog();
+      if (!isMigrationBlocked(connection)) {
+        return new Result(List.of(), false);
+      }
+      int version = MigrationStore.readPendingVersion(connection);
+      Migration migration =
+          MigrationStore.readMigration(connection, version == 0 ? readNextVersion(connection) : version);
+      VersionVector headVector = migration.headVersionVector();
+      isUnseen = StoredChanges.getUnknownCondition(headVector, "t._origin", "t._origin_counter");
+      // The head office has corrected each violating row that it had seen. That can still arrive.
+      filter = VersionVectorStore.APPLIED.read(connection).containsAll(headVector) ? "true" : isUnseen;
       finder.findKeys(
-          officeId,
-          backoff,
+          catalog,
           version == 0 ? null : migration,
           "ORDER BY (%s) IS TRUE, t._edited_at".formatted(isUnseen));
     } finally {
@@ -128,6 +130,16 @@ public final class ViolatingRows {
         !finder.readRows(finder.invalidKeysByTableId, "NOT (" + isUnseen + ")").isEmpty());
   }
 
+  private static boolean isMigrationBlocked(Connection connection) throws SQLException {
+    return MigrationStore.readFailure(connection) != null
+        && readNextVersion(connection) <= MigrationStore.readLastVersion(connection);
+  }
+
+  /** Returns the first migration that has not run, or still has deferred constraints. */
+  private static int readNextVersion(Connection connection) throws SQLException {
+    return MigrationProgress.read(connection).minApplied() + 1;
+  }
+
   /** Returns whether a row's values can have caused {@code failure}. */
   static boolean isViolation(Exception failure) {
     return SqlStates.hasState(failure, "23.*")
@@ -136,10 +148,9 @@ public final class ViolatingRows {
   }
 
   private void findKeys(
-      int officeId, LockBackoff backoff, @Nullable Migration migration, String orderClause)
+      Catalog catalog, @Nullable Migration migration, String orderClause)
       throws SQLException {
     String script = migration == null ? "" : migration.change().script();
-    Catalog catalog = new MigrationTransaction(connection, officeId, backoff).getCatalog();
     Sql.execute(connection, "SET LOCAL rowship.keeps_validation = on");
     List<TableCopy> copies =
         TableCopy.runOnEmptiedTables(
