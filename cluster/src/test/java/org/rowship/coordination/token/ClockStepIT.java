@@ -31,6 +31,12 @@ class ClockStepIT {
               TestCluster.CHAIN, "rate: {token: true}\n", "CREATE TABLE rate (id int PRIMARY KEY)")
           .withSeed("INSERT INTO rate VALUES (1), (2)");
 
+  /** Waits until only row {@code id} is requested. Another test's call leaves a request for 2 s. */
+  private static void waitUntilRequested(String office, int id) {
+    cluster.waitUntilValue(
+        office, "SELECT string_agg(row_key ->> 'id', ',') FROM rowship.token_wait", id);
+  }
+
   @Test
   void cancelsOnlyTheCallsFromBeforeTheStep() throws Exception {
     String office = cluster.getOfficeNames().get(1);
@@ -38,7 +44,7 @@ class ClockStepIT {
     cluster.cutLink(office);
     CompletableFuture<Void> earlierCall =
         client.executeAsync(createCall("rate", formatKeys(1), "2 min"));
-    cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.token_wait", 1);
+    waitUntilRequested(office, 1);
     try (Connection admin = cluster.connectAsAdmin(office)) {
       Sql.execute(
           admin,
@@ -54,7 +60,7 @@ class ClockStepIT {
         client.executeAsync(createCall("rate", formatKeys(2), "3 min"));
 
     assertThatThrownBy(earlierCall::join).hasMessageContaining("canceling statement");
-    cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.token_wait", 1);
+    waitUntilRequested(office, 2);
     cluster.healLink(office);
     laterCall.get();
   }

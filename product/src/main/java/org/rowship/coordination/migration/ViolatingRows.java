@@ -112,11 +112,13 @@ public final class ViolatingRows {
       }
       int version = MigrationStore.readPendingVersion(connection);
       Migration migration =
-          MigrationStore.readMigration(connection, version == 0 ? readNextVersion(connection) : version);
+          MigrationStore.readMigration(
+              connection, version == 0 ? readNextVersion(connection) : version);
       VersionVector headVector = migration.headVersionVector();
       isUnseen = StoredChanges.getUnknownCondition(headVector, "t._origin", "t._origin_counter");
       // The head office has corrected each violating row that it had seen. That can still arrive.
-      filter = VersionVectorStore.APPLIED.read(connection).containsAll(headVector) ? "true" : isUnseen;
+      filter =
+          VersionVectorStore.APPLIED.read(connection).containsAll(headVector) ? "true" : isUnseen;
       finder.findKeys(
           catalog,
           version == 0 ? null : migration,
@@ -147,8 +149,7 @@ public final class ViolatingRows {
         || SqlStates.isRaisedByApplication(failure);
   }
 
-  private void findKeys(
-      Catalog catalog, @Nullable Migration migration, String orderClause)
+  private void findKeys(Catalog catalog, @Nullable Migration migration, String orderClause)
       throws SQLException {
     String script = migration == null ? "" : migration.change().script();
     Sql.execute(connection, "SET LOCAL rowship.keeps_validation = on");
