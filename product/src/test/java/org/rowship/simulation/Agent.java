@@ -11,6 +11,8 @@ import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.coordination.recovery.SampleClient;
 import org.rowship.coordination.token.Suspension;
 import org.rowship.core.conflict.MergeBarrier;
+import org.rowship.core.route.Route;
+import org.rowship.core.route.RouteTable;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
@@ -40,6 +42,7 @@ final class Agent implements OfficeProgress {
   final FakeHistoryStore historyStore;
   final HistoryGuard historyGuard;
   final Peers peers;
+  final RouteTable routes;
   final Suspension suspension;
   final ContinuityProof continuity;
   private final MergeBarrier mergeBarrier = new MergeBarrier();
@@ -67,6 +70,7 @@ final class Agent implements OfficeProgress {
     Ticker ticker = environment.ticker();
     TaskStarter taskStarter = (name, task) -> tasks.add(new QueuedTask(name, task));
     refreshTopology();
+    routes = new RouteTable(officeId, this::getTopology);
 
     storage = new FakeLogStorage(server.database);
     historyStore =
@@ -84,7 +88,7 @@ final class Agent implements OfficeProgress {
             log,
             applied,
             marks,
-            this::getTopology,
+            routes,
             taskStarter,
             ticker,
             /* minRelayedRowCount= */ 0);
@@ -113,7 +117,7 @@ final class Agent implements OfficeProgress {
             snapshotReceiver,
             new ObservedHistoryCheck(officeId, historyGuard, marks, environment),
             ticker);
-    peers = new Peers(local, this::getTopology, link -> null, taskStarter);
+    peers = new Peers(local, routes, link -> null, taskStarter);
 
     continuity.startSession(this::getSeenVersionVector);
     resumptionStore =
@@ -225,6 +229,11 @@ final class Agent implements OfficeProgress {
   @Override
   public Topology getTopology() {
     return topology;
+  }
+
+  @Override
+  public Route getRoute() {
+    return routes.get();
   }
 
   @Override

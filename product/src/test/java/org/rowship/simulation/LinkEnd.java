@@ -182,7 +182,8 @@ final class LinkEnd implements Link {
         environment
             .history()
             .checkConfirmation(
-                local.peers.getParentVersionVector(), remote.local.server.database.durable);
+                local.peers.getAppliedVersionVector(local.getRoute().getUplinkId()),
+                remote.local.server.database.durable);
       }
     }
     deliveredMessages.clear();

@@ -34,7 +34,8 @@ record Retention(Server server, TransferContext context, FakeHistoryStore histor
             .filter(entry -> entry.segment().getChannel() == channel)
             .toList();
     List<Long> peerPositions =
-        getPositions(context.topology().get().getNeighborIds(context.officeId()), channel);
+        getPositions(
+            context.route().get().getConfiguredTree().getNeighborIds(context.officeId()), channel);
     new SampleArchive(context.officeId(), context.log())
         .archiveSamples(historyStore, channel, endPosition, peerPositions);
     boolean isUnacknowledged =

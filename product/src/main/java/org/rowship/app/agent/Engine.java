@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.coordination.recovery.RpcSampleClient;
+import org.rowship.core.route.Route;
+import org.rowship.core.route.RouteStatus;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Topology;
@@ -93,7 +95,7 @@ final class Engine implements Replication {
             snapshots.receiver,
             historyGuard,
             Ticker.systemTicker());
-    peers = new Peers(local, office.topology, this::startLateEditSession, tasks);
+    peers = new Peers(local, office.routes, this::startLateEditSession, tasks);
 
     tasks.start("startup", () -> start(tasks));
   }
@@ -156,7 +158,7 @@ final class Engine implements Replication {
     office.scheduler.schedule(
         "receipts",
         OfficeContext.REFRESH_INTERVAL,
-        new Receipts(this, rpc, office.flusher, peers::getParentVersionVector)::run);
+        new Receipts(this, rpc, office.flusher, peers::getAppliedVersionVector)::run);
   }
 
   OfficeContext getContext() {
@@ -249,6 +251,16 @@ final class Engine implements Replication {
   @Override
   public Topology getTopology() {
     return office.topology.get();
+  }
+
+  @Override
+  public Route getRoute() {
+    return office.routes.get();
+  }
+
+  @Override
+  public RouteStatus getRouteStatus() {
+    return office.routes.getStatus();
   }
 
   @Override

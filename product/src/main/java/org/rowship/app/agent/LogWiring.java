@@ -7,6 +7,7 @@ import java.util.List;
 import org.rowship.coordination.membership.RetirementRepair;
 import org.rowship.coordination.recovery.PostgresHistoryStore;
 import org.rowship.coordination.recovery.SampleArchive;
+import org.rowship.core.route.Route;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
@@ -54,10 +55,12 @@ final class LogWiring {
           office.membership.refresh(connection);
           office.catalogs.refresh(connection);
           peers.refreshResumption(connection);
+          Route route = office.routes.get();
           confirmations.storeConfirmed(
               connection,
-              office.topology.get(),
-              peers.getParentVersionVector(),
+              route,
+              peers.getAppliedVersionVector(route.getUplinkId()),
+              office.log.getLogged(),
               office.applied.get());
         });
     office.scheduler.schedule(

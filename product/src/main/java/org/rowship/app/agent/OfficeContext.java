@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.recovery.LocationGuard;
+import org.rowship.core.route.RouteTable;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ConnectionPool;
@@ -49,6 +50,7 @@ final class OfficeContext {
   final JobScheduler scheduler;
   final MembershipKeeper membership;
   final MembershipState topology;
+  final RouteTable routes;
   final CatalogCache catalogs;
   final Marks marks;
   final AppliedVersionVector applied;
@@ -80,6 +82,7 @@ final class OfficeContext {
             VersionVectorStore.APPLIED.read(claimConnection), LocalState.hasRows(claimConnection));
     membership = new MembershipKeeper(directory, marks, applied, claimConnection);
     topology = membership.state;
+    routes = new RouteTable(officeId, topology);
     log =
         new SegmentLog(
             new PostgresSegmentStore(
@@ -88,12 +91,12 @@ final class OfficeContext {
             marks.get(officeId),
             VersionVectorStore.LOG_START.read(claimConnection));
     writer =
-        new LogWriter(officeId, log, applied, new CommitTimer(isCatchingUp, this::getParentId));
+        new LogWriter(officeId, log, applied, new CommitTimer(isCatchingUp, this::getUplinkId));
     flusher = new LogFlusher(log, applied);
     withheldSegments = new WithheldSegments(claimConnection, writer, log::getLogged);
   }
 
-  int getParentId() {
-    return topology.get().getParentId(officeId);
+  private int getUplinkId() {
+    return routes.get().getUplinkId();
   }
 }

@@ -44,7 +44,7 @@ final class SnapshotWiring {
             office.log,
             office.applied,
             office.marks,
-            office.topology,
+            office.routes,
             applier,
             connection -> PendingMigrations.admitMerge(connection)::downgradeChanges);
     maintenance = new ExchangeMaintenance(context);
@@ -56,7 +56,7 @@ final class SnapshotWiring {
             office.log,
             office.applied,
             office.marks,
-            office.topology,
+            office.routes,
             office.tasks,
             Ticker.systemTicker(),
             MIN_RELAYED_ROW_COUNT);

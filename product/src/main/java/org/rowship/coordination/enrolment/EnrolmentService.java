@@ -41,7 +41,7 @@ public final class EnrolmentService {
         "certificate-renewer",
         CertificateRenewer.CHECK_INTERVAL,
         () -> {
-          if (replication.isHeadOffice() || replication.isParentConnected()) {
+          if (replication.isHeadOffice() || replication.isUplinkConnected()) {
             renewer.renewIfDue(headId);
           }
         });

@@ -94,7 +94,7 @@ public final class ParentFinder {
   }
 
   private boolean isHeadReachable() throws InterruptedException {
-    if (!replication.isParentConnected()) {
+    if (!replication.isUplinkConnected()) {
       return false;
     } else if (isRetired.get() || !nextPing.isExpired()) {
       return true;
@@ -113,7 +113,7 @@ public final class ParentFinder {
         ParentSearch.findParent(
             config.officeId(),
             membership,
-            replication.isParentConnected(),
+            replication.getConnectedIds().contains(replication.getParentId()),
             searchCount++,
             this::probeOffice);
     if (parent != null) {

@@ -63,11 +63,12 @@ final class MigrationExchange {
 
   synchronized void sendOffers(Connection connection) throws SQLException {
     int lastVersion = MigrationStore.readLastVersion(connection);
-    for (int neighborId : replication.getNeighborIds()) {
+    // The head office awaits the versions of its children, also of those that use a fallback.
+    for (int neighborId : replication.getRoute().getAllNeighborIds()) {
       CompletableFuture<Reply> call = callsByNeighbor.get(neighborId);
       if (call != null && !call.isDone()) {
         // A broken link has dropped the request or its reply.
-        if (!replication.getConnectedIds().contains(neighborId)) {
+        if (!replication.hasLinkToward(neighborId)) {
           call.cancel(false);
         }
         continue;
@@ -78,7 +79,7 @@ final class MigrationExchange {
       }
       callsByNeighbor.remove(neighborId);
       Duration baseTimeout = timeoutsByNeighbor.getOrDefault(neighborId, MIN_CALL_TIMEOUT);
-      if (!replication.getConnectedIds().contains(neighborId)) {
+      if (!replication.hasLinkToward(neighborId)) {
         timeoutsByNeighbor.remove(neighborId);
         offeredOriginsByParent.remove(neighborId);
         continue;
@@ -111,7 +112,10 @@ final class MigrationExchange {
 
   private synchronized Reply receiveOffer(Connection connection, int senderId, Offer offer)
       throws SQLException {
-    if (!replication.getNeighborIds().contains(senderId)) {
+    if (!replication
+        .getTopology()
+        .getCandidateNeighborIds(replication.getOfficeId())
+        .contains(senderId)) {
       throw new IllegalArgumentException("office " + senderId + " is not a neighbor");
     }
     int lastVersion = MigrationStore.readLastVersion(connection);

@@ -311,10 +311,10 @@ public final class MigrationService {
     return getSources().anyMatch(peer -> peer.snapshotTransfer() != null);
   }
 
-  /** Returns the parent. A restored head office gets the earlier changes from its children. */
+  /** Returns the uplink. A restored head office gets the earlier changes from its children. */
   private Stream<PeerStatus> getSources() {
-    int parentId = replication.getParentId();
+    int uplinkId = replication.getRoute().getUplinkId();
     return replication.getPeerStatuses().stream()
-        .filter(peer -> parentId == Office.NONE || peer.peerId() == parentId);
+        .filter(peer -> uplinkId == Office.NONE || peer.peerId() == uplinkId);
   }
 }

@@ -111,7 +111,8 @@ public final class AntiEntropy {
     boolean isPending =
         connections.call(
             connection ->
-                new ComparisonStore(connection).hasUrgentWork(replication.getNeighborIds()));
+                new ComparisonStore(connection)
+                    .hasUrgentWork(replication.getRoute().getAllNeighborIds()));
     if (isPending) {
       waiterDeadline = Deadline.after(WAITER_TIMEOUT);
       signal.notifyWaiter();
@@ -142,13 +143,19 @@ public final class AntiEntropy {
 
   private List<ComparisonStore.Neighbor> readNeighbors(ComparisonStore store) throws SQLException {
     Topology topology = replication.getTopology();
-    List<Integer> neighborIds = replication.getNeighborIds();
+    List<Integer> neighborIds = replication.getRoute().getAllNeighborIds();
     if (replication.hasRows() && !neighborIds.equals(knownNeighborIds)) {
       store.reassignRequests(neighborIds);
       knownNeighborIds = neighborIds;
     }
+    // The comparisons follow the configured tree, so that a failover starts no scan of the tables.
+    List<Integer> treeNeighborIds = replication.getNeighborIds();
     List<ComparisonStore.Neighbor> neighbors =
-        store.readNeighbors(neighborIds, replication.getParentId());
+        store.readNeighbors(neighborIds, replication.getParentId()).stream()
+            .filter(
+                neighbor ->
+                    treeNeighborIds.contains(neighbor.peerId()) || !neighbor.requestIds().isEmpty())
+            .toList();
     runs.keySet()
         .retainAll(
             neighbors.stream()
@@ -189,9 +196,10 @@ public final class AntiEntropy {
     if (isExpedited(run)) {
       delay = run.lastError == null ? Duration.ZERO : MIN_RETRY_DELAY;
     }
+    int nextHopId = replication.getRoute().getNextHopId(run.neighbor.peerId());
     return System.nanoTime() - run.lastStepNanos >= delay.toNanos()
         && replication.hasRows()
-        && !replication.getUnmergedNeighborIds().contains(run.neighbor.peerId())
+        && !replication.getUnmergedNeighborIds().contains(nextHopId)
         && replication
                 .getLoggedVersionVector()
                 .subtract(replication.getAppliedVersionVector())
@@ -200,7 +208,7 @@ public final class AntiEntropy {
         && replication.getPeerStatuses().stream()
             .anyMatch(
                 peer ->
-                    peer.peerId() == run.neighbor.peerId()
+                    peer.peerId() == nextHopId
                         && peer.connected()
                         && peer.snapshotTransfer() == null
                         && peer.backlogRows() < MAX_BACKLOG_ROW_COUNT);

@@ -258,7 +258,7 @@ public final class ProbeService {
           pollNeighbor(peer);
         }
       }
-      return answeredIds.containsAll(replication.getNeighborIds());
+      return answeredIds.containsAll(replication.getRoute().getNeighborIds());
     }
 
     /** Sends the probe again after a reconnection, which may have dropped it or its result. */
@@ -303,7 +303,7 @@ public final class ProbeService {
         merges.cancel(false);
       }
       activeIds.add(replication.getOfficeId());
-      activeIds.addAll(replication.getNeighborIds());
+      activeIds.addAll(replication.getRoute().getNeighborIds());
       activeIds.addAll(unknownDialerIds.get());
       if (probe.visitedIds().isEmpty()) {
         replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));

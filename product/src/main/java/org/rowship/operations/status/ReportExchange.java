@@ -10,7 +10,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.rowship.core.topology.Office;
-import org.rowship.core.topology.Topology;
 import org.rowship.operations.status.OfficeReport.Aged;
 import org.rowship.operations.status.OfficeReport.Batch;
 import org.rowship.platform.routing.Endpoint;
@@ -165,10 +164,7 @@ final class ReportExchange {
   }
 
   private CountDownLatch startPull(int neighborId, PullRequest request) {
-    long reportCount =
-        replication.getTopology().getActiveOffices().stream()
-            .filter(office -> isBehind(neighborId, office.id()))
-            .count();
+    long reportCount = replication.getRoute().getOfficeIdsBehind(neighborId).size();
     nextPullMillisByNeighbor.put(
         neighborId, monotonicMillis.getAsLong() + getBackgroundIntervalMillis(reportCount));
     firstUnansweredMillisByNeighbor.putIfAbsent(neighborId, monotonicMillis.getAsLong());
@@ -190,8 +186,7 @@ final class ReportExchange {
 
   /** Returns whether the path from this office to {@code officeId} starts at the neighbor. */
   private boolean isBehind(int neighborId, int officeId) {
-    Topology topology = replication.getTopology();
-    int ownId = replication.getOfficeId();
-    return officeId != ownId && topology.getNextHopId(ownId, officeId) == neighborId;
+    return officeId != replication.getOfficeId()
+        && replication.getRoute().getNextHopId(officeId) == neighborId;
   }
 }

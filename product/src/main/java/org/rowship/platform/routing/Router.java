@@ -1,7 +1,7 @@
 package org.rowship.platform.routing;
 
 /**
- * Delivers control messages to any office along the tree, ahead of row data. Delivery is at most
+ * Delivers control messages to any office along the route, ahead of row data. Delivery is at most
  * once: a message is dropped if a link on its path is down or congested.
  */
 public interface Router {

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.rowship.core.route.Route;
 import org.rowship.core.shipping.Message;
-import org.rowship.core.topology.Topology;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 public final class TreeRouter implements Router {
   private static final Logger LOG = LoggerFactory.getLogger(TreeRouter.class);
 
-  /** Ends a loop between offices that briefly disagree about a move. */
+  /** Ends a loop between offices that briefly disagree about a move or an uplink. */
   private static final int MAX_HOP_COUNT = 64;
 
   /** Sends a message to a neighbor, or drops it. */
@@ -24,13 +24,13 @@ public final class TreeRouter implements Router {
   }
 
   private final int officeId;
-  private final Supplier<Topology> topology;
+  private final Supplier<Route> route;
   private final Forwarder forwarder;
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
 
-  public TreeRouter(int officeId, Supplier<Topology> topology, Forwarder forwarder) {
+  public TreeRouter(int officeId, Supplier<Route> route, Forwarder forwarder) {
     this.officeId = officeId;
-    this.topology = topology;
+    this.route = route;
     this.forwarder = forwarder;
   }
 
@@ -55,7 +55,7 @@ public final class TreeRouter implements Router {
       deliverMessage(message);
     } else if (message.hopCount() < MAX_HOP_COUNT) {
       forwarder.forwardMessage(
-          topology.get().getNextHopId(officeId, message.receiverId()),
+          route.get().getNextHopId(message.receiverId()),
           new Message.Routed(
               message.senderId(),
               message.receiverId(),

@@ -2,7 +2,9 @@ package org.rowship.replication.progress;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.rowship.core.route.Route;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
@@ -16,7 +18,13 @@ public interface OfficeProgress {
   /** Returns the origin that this office's new changes carry. */
   long getOrigin();
 
+  /** Returns the configured tree, which {@link #getParentId} and {@link #getNeighborIds} follow. */
   Topology getTopology();
+
+  /** Returns the links in use, which differ from the tree while an office uses a fallback. */
+  default Route getRoute() {
+    return new Route(getOfficeId(), getTopology(), Map.of());
+  }
 
   /** Returns what this office has received or captured. A crash can lose the newest part. */
   VersionVector getLoggedVersionVector();
@@ -44,6 +52,11 @@ public interface OfficeProgress {
 
   /** Returns the offices with an open link, which can briefly include a former neighbor. */
   List<Integer> getConnectedIds();
+
+  /** Returns whether the first link of the route to {@code officeId} is open. */
+  default boolean hasLinkToward(int officeId) {
+    return getConnectedIds().contains(getRoute().getNextHopId(officeId));
+  }
 
   default boolean isHeadOffice() {
     return getTopology().getHead().id() == getOfficeId();

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.Json;
@@ -42,7 +42,7 @@ public final class Receipts {
 
   private final Replication replication;
   private final Rpc rpc;
-  private final Supplier<VersionVector> parentApplied;
+  private final IntFunction<VersionVector> peerApplied;
   private final Deque<Receipt> pendingAtParent = new ArrayDeque<>();
   private final Deque<Receipt> pendingAtHeadOffice = new ArrayDeque<>();
   private long lastNumber;
@@ -55,11 +55,15 @@ public final class Receipts {
   private Deadline nextCall = Deadline.after(Duration.ZERO);
   private volatile Response headResponse = new Response(0, VersionVector.EMPTY);
 
+  /** The uplink confirms a receipt for the parent, also if it is a fallback. */
   public Receipts(
-      Replication replication, Rpc rpc, LogFlusher flusher, Supplier<VersionVector> parentApplied) {
+      Replication replication,
+      Rpc rpc,
+      LogFlusher flusher,
+      IntFunction<VersionVector> peerApplied) {
     this.replication = replication;
     this.rpc = rpc;
-    this.parentApplied = parentApplied;
+    this.peerApplied = peerApplied;
     rpc.register(
         GET_FLUSHED,
         (senderId, request) -> new Flushed(flusher.getFlushedApplied().filterOffice(senderId)));
@@ -89,10 +93,12 @@ public final class Receipts {
       capture = replication.captureCommitted();
     }
     int headOfficeId = replication.getTopology().getHead().id();
+    int uplinkId = replication.getRoute().getUplinkId();
     VersionVector atParent =
-        officeId == headOfficeId ? replication.getLoggedVersionVector() : parentApplied.get();
-    if (officeId == headOfficeId
-        || replication.getTopology().getParentId(officeId) == headOfficeId) {
+        officeId == headOfficeId
+            ? replication.getLoggedVersionVector()
+            : peerApplied.apply(uplinkId);
+    if (officeId == headOfficeId || uplinkId == headOfficeId) {
       headResponse = new Response(lastNumber, atParent);
     } else if (!pendingAtHeadOffice.isEmpty() && (call.isDone() || nextCall.isExpired())) {
       nextCall = Deadline.after(CALL_INTERVAL);

@@ -3,6 +3,7 @@ package org.rowship.replication.progress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.route.RouteStatus;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.ship.PeerStatus;
@@ -32,7 +33,7 @@ public interface Replication extends OfficeProgress {
    */
   List<Integer> getUnmergedNeighborIds();
 
-  /** Returns one entry for each neighbor. */
+  /** Returns one entry for each neighbor on the route. */
   List<PeerStatus> getPeerStatuses();
 
   /** Returns why there is no link to {@code peerId}; null while it is up or before any failure. */
@@ -51,9 +52,11 @@ public interface Replication extends OfficeProgress {
   /** Calls {@code listener}, which must not block, after each commit of received changes. */
   void addApplyListener(Runnable listener);
 
-  default boolean isParentConnected() {
-    int parentId = getParentId();
-    return getPeerStatuses().stream()
-        .anyMatch(peer -> peer.peerId() == parentId && peer.connected());
+  default RouteStatus getRouteStatus() {
+    return RouteStatus.ofStart(getOfficeId(), getParentId());
+  }
+
+  default boolean isUplinkConnected() {
+    return getConnectedIds().contains(getRoute().getUplinkId());
   }
 }

@@ -4,15 +4,17 @@ import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.route.Route;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 
 /**
- * Stores which version numbers the parent has confirmed. A report of the parent counts only once
+ * Stores which version numbers the uplink has confirmed. A report of the uplink counts only once
  * this office has applied all of it, so a competing claim to the same number is known here first.
  */
 public final class Confirmations {
@@ -22,15 +24,33 @@ public final class Confirmations {
   private VersionVector pending = VersionVector.EMPTY;
   private @Nullable VersionVector stored;
 
+  /**
+   * What this office had when it last used a fallback link, which an earlier session may have done.
+   * {@code rowship.get_row_status} infers a confirmation only for a row that the parent has sent.
+   */
+  private @Nullable VersionVector detoured;
+
   public Confirmations(int officeId) {
     this.officeId = officeId;
   }
 
   public void storeConfirmed(
-      Connection connection, Topology topology, VersionVector parentApplied, VersionVector applied)
+      Connection connection,
+      Route route,
+      VersionVector uplinkApplied,
+      VersionVector logged,
+      VersionVector applied)
       throws SQLException {
-    if (applied.containsAll(parentApplied)) {
-      pending = parentApplied;
+    Topology topology = route.getConfiguredTree();
+    List<Integer> neighborIds = topology.getNeighborIds(officeId);
+    if (!neighborIds.containsAll(
+        detoured == null ? topology.getCandidateNeighborIds(officeId) : route.getNeighborIds())) {
+      detoured = logged;
+    } else if (detoured == null || (stored != null && stored.containsAll(detoured))) {
+      detoured = VersionVector.EMPTY;
+    }
+    if (applied.containsAll(uplinkApplied)) {
+      pending = uplinkApplied;
     }
     if (!applied.containsAll(pending)) {
       return;
@@ -42,6 +62,7 @@ public final class Confirmations {
     VersionVector unstored =
         pending
             .filterOffices(id -> id == officeId || topology.getNextHopId(officeId, id) != parentId)
+            .union(pending.intersect(detoured))
             .subtract(stored);
     // A fragmented origin is confirmed once its gaps are closed.
     VersionVector addition =
@@ -51,7 +72,7 @@ public final class Confirmations {
       insertConfirmed(connection, addition);
     }
     stored = stored.union(addition);
-    pending = parentApplied;
+    pending = uplinkApplied;
   }
 
   /** Omitted ranges are merely stored again. */

@@ -15,10 +15,10 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.route.Route;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.Message;
-import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -34,7 +34,7 @@ import org.rowship.storage.catalog.TokenResumption;
 public final class Peers implements LinkAcceptor {
   private final int officeId;
   private final LocalOffice local;
-  private final Supplier<Topology> topology;
+  private final Supplier<Route> route;
 
   private final Function<Link, LinkListener> lateEditSessions;
   private final TaskStarter tasks;
@@ -45,14 +45,14 @@ public final class Peers implements LinkAcceptor {
 
   public Peers(
       LocalOffice local,
-      Supplier<Topology> topology,
+      Supplier<Route> route,
       Function<Link, LinkListener> lateEditSessions,
       TaskStarter tasks) {
     this.lateEditSessions = lateEditSessions;
 
     officeId = ChangeId.getOfficeId(local.origin());
     this.local = local;
-    this.topology = topology;
+    this.route = route;
     this.tasks = tasks;
     for (int readerId : local.marks().getReaderIds()) {
       if (readerId != officeId) {
@@ -60,7 +60,7 @@ public final class Peers implements LinkAcceptor {
             local.marks().getAcknowledged(readerId).getCounters(local.origin()));
       }
     }
-    router = new TreeRouter(officeId, topology, this::forwardMessage);
+    router = new TreeRouter(officeId, route, this::forwardMessage);
   }
 
   public TreeRouter getRouter() {
@@ -87,7 +87,7 @@ public final class Peers implements LinkAcceptor {
             link,
             peer,
             sentCounters,
-            () -> topology.get().getParentId(peerId) == officeId,
+            () -> route.get().getUplinkId(peerId) == officeId,
             () -> isCaughtUpFor(peerId),
             router::routeMessage);
     peer.session = session;
@@ -99,9 +99,9 @@ public final class Peers implements LinkAcceptor {
     return lateEditSessions.apply(link);
   }
 
-  /** Returns what the parent has applied, by its last report. */
-  public VersionVector getParentVersionVector() {
-    return getPeer(topology.get().getParentId(officeId)).applied;
+  /** Returns what {@code peerId} has applied, by its last report. Only an uplink reports that. */
+  public VersionVector getAppliedVersionVector(int peerId) {
+    return getPeer(peerId).applied;
   }
 
   /** Reads whether this incarnation has caught up before, or an operator has vouched for it. */
@@ -126,7 +126,7 @@ public final class Peers implements LinkAcceptor {
 
   /** Returns the neighbors whose first stated version vector is not yet applied here. */
   public List<Integer> getUnmergedNeighborIds() {
-    return topology.get().getNeighborIds(officeId).stream()
+    return route.get().getNeighborIds().stream()
         .filter(
             peerId -> {
               VersionVector first = getFirstVersionVector(peerId);
@@ -142,7 +142,7 @@ public final class Peers implements LinkAcceptor {
   /** {@code linkErrors} gives the reason why no link to a peer could be opened. */
   public List<PeerStatus> getStatuses(IntFunction<@Nullable String> linkErrors) {
     List<PeerStatus> statuses = new ArrayList<>();
-    for (int peerId : topology.get().getNeighborIds(officeId)) {
+    for (int peerId : route.get().getNeighborIds()) {
       Peer peer = getPeer(peerId);
       ChannelPosition backlog = getAcknowledged(peerId).getBacklog(local.log().getChannelEnds());
       String linkError = linkErrors.apply(peerId);
@@ -170,7 +170,7 @@ public final class Peers implements LinkAcceptor {
 
   /** Looks up when the oldest entry beyond each neighbor's mark was logged. */
   public void refreshBacklogAges(Connection connection) throws SQLException {
-    for (int peerId : topology.get().getNeighborIds(officeId)) {
+    for (int peerId : route.get().getNeighborIds()) {
       Mark mark = getAcknowledged(peerId);
       int[] channels =
           local.log().getChannelEnds().keySet().stream().mapToInt(Integer::intValue).toArray();

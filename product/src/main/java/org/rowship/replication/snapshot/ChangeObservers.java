@@ -27,7 +27,7 @@ public final class ChangeObservers {
    */
   public boolean observesChangesFrom(int peerId) {
     return context.catalogs().get().observesEachChange()
-        || context.getNeighborIds().stream()
+        || context.route().get().getAllNeighborIds().stream()
             .anyMatch(id -> id != peerId && neighborIds.contains(id));
   }
 

@@ -4,7 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Supplier;
-import org.rowship.core.topology.Topology;
+import org.rowship.core.route.Route;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
@@ -29,7 +29,7 @@ public record SnapshotContext(
     SegmentLog log,
     AppliedVersionVector applied,
     Marks marks,
-    Supplier<Topology> topology,
+    Supplier<Route> route,
     Applier applier,
     MigrationGate migrations) {
   int getOfficeId() {
@@ -49,9 +49,5 @@ public record SnapshotContext(
             new TableExchange(database, tasks, control, catalogs, applied, source, observer)) {
       return exchange.exchangeTables(pool, batches, committer);
     }
-  }
-
-  List<Integer> getNeighborIds() {
-    return topology.get().getNeighborIds(getOfficeId());
   }
 }

@@ -19,7 +19,7 @@ import org.rowship.storage.log.SegmentLog;
 
 /**
  * Takes snapshot transfers from one neighbor at a time, since one usually makes the others small or
- * unnecessary. Neighbors repeat their offers, and the parent's is preferred.
+ * unnecessary. Neighbors repeat their offers, and the uplink's is preferred.
  *
  * <p>Idle, then receiving once an offer is accepted, then also merging from the first header on,
  * then idle. After a closed link it takes offers again, unless all chunks are in the log. The merge
@@ -29,7 +29,7 @@ import org.rowship.storage.log.SegmentLog;
  * wait in the log, and a complete one is merged first.
  */
 public final class SnapshotReceiver {
-  private static final Duration PARENT_PREFERENCE = Duration.ofMillis(1500);
+  private static final Duration UPLINK_PREFERENCE = Duration.ofMillis(1500);
 
   /** A transfer is slow if, this long after its start, it needs {@link #SLOW_SECONDS_LEFT} more. */
   private static final Duration RATE_MEASUREMENT_TIME = Duration.ofSeconds(10);
@@ -77,11 +77,11 @@ public final class SnapshotReceiver {
 
   /** Returns whether to request the snapshot that a peer offers. */
   public synchronized boolean acceptOffer(int peerId, VersionVector withheld) {
-    int parentId = context.topology().get().getParentId(context.officeId());
+    int uplinkId = context.route().get().getUplinkId();
     boolean mayGoFirst =
-        peerId == parentId
-            || parentId == Office.NONE
-            || context.ticker().read() - idleSinceNanos > PARENT_PREFERENCE.toNanos();
+        peerId == uplinkId
+            || uplinkId == Office.NONE
+            || context.ticker().read() - idleSinceNanos > UPLINK_PREFERENCE.toNanos();
     if (peerId == activePeerId
         || queuedByPeer.containsKey(peerId)
         || !(activePeerId == Office.NONE ? mayGoFirst : mayQueueOffer(withheld))

@@ -115,7 +115,7 @@ public final class SnapshotSender {
     VersionVector covered = header.covered();
     return receiverId == officeId
         ? context.applied().get().containsAll(covered) && !mayBeRequested(header)
-        : !context.getNeighborIds().contains(receiverId)
+        : !context.route().get().getAllNeighborIds().contains(receiverId)
             || context.marks().get(receiverId).versionVector().containsAll(covered);
   }
 

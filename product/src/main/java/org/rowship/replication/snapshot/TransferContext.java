@@ -3,7 +3,7 @@ package org.rowship.replication.snapshot;
 import com.google.common.base.Ticker;
 import java.util.List;
 import java.util.function.Supplier;
-import org.rowship.core.topology.Topology;
+import org.rowship.core.route.Route;
 import org.rowship.platform.task.TaskStarter;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.Marks;
@@ -15,11 +15,11 @@ public record TransferContext(
     SegmentLog log,
     AppliedVersionVector applied,
     Marks marks,
-    Supplier<Topology> topology,
+    Supplier<Route> route,
     TaskStarter tasks,
     Ticker ticker,
     long minRelayedRowCount) {
   List<Integer> getNeighborIds() {
-    return topology.get().getNeighborIds(officeId);
+    return route.get().getNeighborIds();
   }
 }

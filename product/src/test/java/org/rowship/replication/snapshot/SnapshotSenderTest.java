@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rowship.core.route.RouteTable;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.SnapshotHeader;
@@ -76,7 +77,7 @@ class SnapshotSenderTest {
                 null,
                 new AppliedVersionVector(COVERED, true),
                 marks,
-                () -> CHAIN,
+                new RouteTable(2, () -> CHAIN),
                 null,
                 ticker,
                 0),
