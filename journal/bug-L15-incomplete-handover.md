@@ -25,3 +25,5 @@ primary empties its outbox by deletes and vacuums; its effect on throughput was 
 
 **Open.** The primary does not know of a standby that is disconnected or replays an archive. The case `dump_from_standby` shows it: one neighbor
 lacks the changes, and a later one replays them. Never truncating would put the cost on every office.
+
+Release 0.4.0 [makes such a dump fail](outbox-truncation.md).

@@ -212,7 +212,7 @@ class CaptureIT {
   @Test
   void outboxIsTruncatedUnderALongSnapshot() throws Exception {
     String size =
-        "SELECT sum(pg_table_size(('rowship.outbox_' || i)::regclass)) < 3e6 FROM generate_series(0, 2) i";
+        "SELECT sum(pg_table_size(('rowship.outbox_' || i)::regclass)) < 32 << 20 FROM generate_series(0, 2) i";
     try (Connection reader =
         beginTransaction(
             cluster,
@@ -222,14 +222,14 @@ class CaptureIT {
           beginTransaction(
               cluster,
               ORIGIN,
-              "INSERT INTO item SELECT i, 0, convert_to(repeat('x', 1000), 'UTF8') FROM generate_series(1000, 8999) i")) {
+              "INSERT INTO item SELECT i, 0, convert_to(repeat('x', 1000), 'UTF8') FROM generate_series(1000, 35999) i")) {
         assertThat(cluster.queryString(ORIGIN, size)).isEqualTo("f");
         writer.commit();
       }
       cluster.waitUntilValue(ORIGIN, size, "t");
       assertThat(queryLong(reader, "SELECT count(*) FROM item WHERE id >= 1000")).isZero();
     }
-    cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id >= 1000", 8000);
+    cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id >= 1000", 35_000);
     cluster.waitUntilValue(
         ORIGIN,
         "SELECT pg_current_wal_lsn() - confirmed_flush_lsn < 9e6 FROM pg_replication_slots",

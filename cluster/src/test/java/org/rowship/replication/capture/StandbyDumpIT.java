@@ -12,14 +12,14 @@ import org.rowship.testing.TestCluster;
 
 /** A standby replays the lock of a {@code TRUNCATE}, and cancels a dump that blocks it. */
 class StandbyDumpIT {
-  private static final String INSERT_2_MB =
+  static final String INSERT_2_MB =
       "INSERT INTO item SELECT rowship.next_key(), (SELECT string_agg(md5(random()::text || i || j), '') FROM generate_series(1, 32) j) FROM generate_series(1, 2000) i";
-  private static final String OUTBOX_FILES =
+  static final String OUTBOX_FILES =
       "SELECT array_agg(pg_relation_filenode('rowship.outbox_' || i))::text FROM generate_series(0, 2) i";
 
   @RegisterExtension static final TestCluster cluster = createCluster();
 
-  private static TestCluster createCluster() {
+  static TestCluster createCluster() {
     return new TestCluster(
         "head: {id: 1}", "item: {}", "CREATE TABLE item (id bigint PRIMARY KEY, body text)");
   }

@@ -2,8 +2,10 @@ package org.rowship.replication.capture;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
@@ -20,6 +22,10 @@ import org.rowship.storage.log.SegmentLog;
 public final class CaptureMaintenance {
   static final int OUTBOX_COUNT = 3;
   private static final long ROTATION_BYTES = 1 << 20;
+
+  /** An outbox of this size is truncated although an older MVCC snapshot may remain. */
+  private static final long FORCED_TRUNCATION_BYTES = 32 << 20;
+
   private static final long MAX_RETAINED_WAL_BYTES = 8 << 20;
 
   /** A table that was not truncated for this many passes has its captured rows deleted. */
@@ -29,12 +35,17 @@ public final class CaptureMaintenance {
   private final AppliedVersionVector applied;
   private final SegmentWriter segmentWriter;
   private final int[] passCounts = new int[OUTBOX_COUNT];
+  private final OutboxGuard guard = new OutboxGuard();
+
+  /** For each table, a superset of its deleted rows, which an older MVCC snapshot still sees. */
+  private final VersionVector[] deletedChanges = new VersionVector[OUTBOX_COUNT];
 
   public CaptureMaintenance(
       SegmentLog log, AppliedVersionVector applied, SegmentWriter segmentWriter) {
     this.applied = applied;
     this.log = log;
     this.segmentWriter = segmentWriter;
+    Arrays.fill(deletedChanges, VersionVector.EMPTY);
   }
 
   /** Runs one pass on an auto-commit connection. */
@@ -45,7 +56,7 @@ public final class CaptureMaintenance {
         "DELETE FROM rowship.claimed_delete; DELETE FROM rowship.changed_row_key; DELETE FROM rowship.removed_token");
     for (int index = 0; index < OUTBOX_COUNT; index++) {
       if (++passCounts[index] % PASSES_PER_SWEEP == 0) {
-        deleteCapturedRows(connection, "rowship.outbox_" + index);
+        deleteCapturedRows(connection, index);
       }
     }
     if (Sql.queryBoolean(
@@ -61,11 +72,23 @@ public final class CaptureMaintenance {
   private void rotateOutbox(Connection connection) throws SQLException {
     int activeIndex = LocalState.readOutboxIndex(connection);
     int emptyIndex = -1;
+    List<Integer> fullIndexes = new ArrayList<>();
     for (int index = 0; index < OUTBOX_COUNT; index++) {
-      if (index != activeIndex
-          && (getSize(connection, index) < ROTATION_BYTES
-              || truncateIfCaptured(connection, index))) {
-        emptyIndex = index;
+      if (index != activeIndex) {
+        if (getSize(connection, index) < ROTATION_BYTES) {
+          emptyIndex = index;
+        } else {
+          fullIndexes.add(index);
+        }
+      }
+    }
+    long outboxBytes = getTotalSize(connection);
+    if (!fullIndexes.isEmpty() && !PossibleDumps.mayRunOnStandby(connection, outboxBytes)) {
+      VersionVector visible = guard.advanceHorizon(connection, getRemovable());
+      for (int index : fullIndexes) {
+        if (tryTruncate(connection, index, visible, outboxBytes)) {
+          emptyIndex = index;
+        }
       }
     }
     if (emptyIndex >= 0 && getSize(connection, activeIndex) >= ROTATION_BYTES) {
@@ -91,28 +114,32 @@ public final class CaptureMaintenance {
     return totalBytes;
   }
 
-  private boolean truncateIfCaptured(Connection connection, int index) throws SQLException {
+  /** Each MVCC snapshot sees the segments of the changes in {@code visible}. */
+  private boolean tryTruncate(
+      Connection connection, int index, @Nullable VersionVector visible, long outboxBytes)
+      throws SQLException {
     String table = "rowship.outbox_" + index;
-    // A snapshot that is taken from here on sees the segments of all changes in logged.
-    VersionVector logged = getRemovable();
-    long outboxBytes = getTotalSize(connection);
-    if (PossibleDumps.mayRunOnStandby(connection, outboxBytes)) {
-      return false;
-    }
-    List<String> possibleDumps = PossibleDumps.findTransactions(connection, outboxBytes);
     connection.setAutoCommit(false);
     try {
       Sql.execute(connection, "LOCK TABLE " + table + " NOWAIT");
-      // The second sample excludes statements that had merely not taken their first lock yet.
-      if (!isCaptured(connection, table, logged)
-          || (!possibleDumps.isEmpty()
-              && !Collections.disjoint(
-                  possibleDumps, PossibleDumps.findTransactions(connection, outboxBytes)))) {
+      if (visible != null
+          && visible.containsAll(deletedChanges[index])
+          && isCaptured(connection, table, visible)) {
+        Sql.execute(connection, "TRUNCATE " + table);
+      } else if (outboxBytes >= FORCED_TRUNCATION_BYTES
+          && isCaptured(connection, table, getRemovable())) {
+        OutboxGuard.invalidateOlderDumps(connection);
+        Sql.execute(connection, "TRUNCATE " + table);
+        // This comes last, because a dump that starts between it and the commit fails.
+        if (PossibleDumps.mayRunLocally(connection, outboxBytes)) {
+          return false;
+        }
+      } else {
         return false;
       }
-      Sql.execute(connection, "TRUNCATE " + table);
       connection.commit();
       passCounts[index] = 0;
+      deletedChanges[index] = VersionVector.EMPTY;
       return true;
     } catch (SQLException e) {
       if (!SqlStates.isLockNotAvailable(e)) {
@@ -126,7 +153,12 @@ public final class CaptureMaintenance {
   }
 
   /** Erased values would otherwise stay at a quiet office, or behind an open transaction. */
-  private void deleteCapturedRows(Connection connection, String table) throws SQLException {
+  private void deleteCapturedRows(Connection connection, int index) throws SQLException {
+    String table = "rowship.outbox_" + index;
+    VersionVector removable = getRemovable();
+    VersionVector previouslyDeleted = deletedChanges[index];
+    // A statement that fails can have committed.
+    deletedChanges[index] = removable;
     int rowCount = 0;
     for (long origin : readOrigins(connection, table)) {
       rowCount +=
@@ -136,10 +168,12 @@ public final class CaptureMaintenance {
                   + table
                   + " WHERE origin = ? AND counter <@ (SELECT ?::int8multirange)",
               origin,
-              getRemovable().getCounters(origin).toString());
+              removable.getCounters(origin).toString());
     }
     if (rowCount > 0) {
       Sql.execute(connection, "VACUUM (SKIP_LOCKED, TRUNCATE false) " + table);
+    } else {
+      deletedChanges[index] = previouslyDeleted;
     }
   }
 

@@ -3,14 +3,14 @@ package org.rowship.replication.capture;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaScripts;
 
 /**
- * Finds the transactions that may be a dump that has not locked the outbox yet. pg_dump takes its
- * snapshot before its locks, and TRUNCATE ignores snapshots. So a dump could get a change in its
- * table, but neither in the outbox nor in the log.
+ * Finds the dumps that have not locked the outbox yet, so that {@link OutboxGuard} need not make
+ * them fail.
  *
  * <p>pg_dump reads pg_extension before it locks any user table, and keeps that lock. Before that
  * query it cannot be told from any other snapshot that has locked no user table, so such a snapshot
@@ -41,18 +41,21 @@ final class PossibleDumps {
 
   /**
    * Returns whether a connected standby may run a dump, which the replay of a {@code TRUNCATE}
-   * would cancel or leave incomplete. Its feedback is absent or seconds old, so it cannot rule one
-   * out.
+   * would cancel. Its feedback is absent or seconds old, so it cannot rule one out.
    */
   static boolean mayRunOnStandby(Connection connection, long outboxBytes) throws SQLException {
     return outboxBytes < MAX_OUTBOX_BYTES && Sql.queryBoolean(connection, HAS_STANDBY);
   }
 
-  /**
-   * Returns the IDs of virtual transactions and exported snapshots. {@code outboxBytes} is the size
-   * of all outbox tables.
-   */
-  static List<String> findTransactions(Connection connection, long outboxBytes)
+  /** {@code outboxBytes} is the size of all outbox tables. */
+  static boolean mayRunLocally(Connection connection, long outboxBytes) throws SQLException {
+    List<String> ids = findTransactions(connection, outboxBytes);
+    // The second sample excludes statements that had merely not taken their first lock yet.
+    return !ids.isEmpty() && !Collections.disjoint(ids, findTransactions(connection, outboxBytes));
+  }
+
+  /** Returns the IDs of virtual transactions and exported snapshots. */
+  private static List<String> findTransactions(Connection connection, long outboxBytes)
       throws SQLException {
     boolean isBelowLimit = outboxBytes < MAX_OUTBOX_BYTES;
     List<String> ids = new ArrayList<>();
@@ -61,6 +64,7 @@ final class PossibleDumps {
         && SchemaScripts.isInstalled(connection, "superuser/34_exported_snapshots.sql")) {
       ids.addAll(Sql.queryStrings(connection, "SELECT rowship.list_exported_snapshots()"));
     }
+    Sql.execute(connection, "SELECT pg_stat_clear_snapshot()");
     ids.addAll(Sql.queryStrings(connection, QUERY, isBelowLimit));
     return ids;
   }
