@@ -28,28 +28,41 @@ public final class Comparisons {
 
   /** Unlike {@code verify}, it does not wait for the changes that were saved before the call. */
   public static Result compareCopies(TestCluster cluster) throws Exception {
-    long undecidedRowCount = 0;
+    try (SnapshotSet snapshots = openSnapshots(cluster, ComparisonProtocol.Mode.FOREGROUND)) {
+      Result result = compareTables(snapshots);
+      snapshots.requireAllOffices();
+      return result;
+    }
+  }
+
+  /** Opens a snapshot at each office. The caller closes the set. */
+  public static SnapshotSet openSnapshots(TestCluster cluster, ComparisonProtocol.Mode mode)
+      throws Exception {
     AdminClient client =
         new AdminClient(OfficeDirectory.open(cluster.getOffice("head").getDirectory()));
-    List<RowDifference> differences = new ArrayList<>();
-    try (SnapshotSet snapshots =
+    SnapshotSet snapshots =
         new SnapshotSet(
             Transport.createForCommand(client),
             client.call(ComparisonProtocol.GET_NETWORK, new Json.Empty()).offices(),
-            ComparisonProtocol.Mode.FOREGROUND,
-            TestCluster.TIMEOUT)) {
-      snapshots.openSnapshots(TestCluster.TIMEOUT);
-      for (var table : snapshots.getSnapshot(snapshots.getOffices().get(0)).tables()) {
-        TableComparison comparison = new TableComparison(snapshots, null);
-        comparison.compareRows(
-            table.id(),
-            page -> {
-              differences.addAll(page);
-              return true;
-            });
-        undecidedRowCount += comparison.getUndecidedRowCount();
-      }
-      snapshots.requireAllOffices();
+            mode,
+            TestCluster.TIMEOUT);
+    snapshots.openSnapshots(TestCluster.TIMEOUT);
+    return snapshots;
+  }
+
+  /** An office that fails a request is left out, and is among the problems of {@code snapshots}. */
+  public static Result compareTables(SnapshotSet snapshots) throws Exception {
+    long undecidedRowCount = 0;
+    List<RowDifference> differences = new ArrayList<>();
+    for (var table : snapshots.getSnapshot(snapshots.getOffices().get(0)).tables()) {
+      TableComparison comparison = new TableComparison(snapshots, null);
+      comparison.compareRows(
+          table.id(),
+          page -> {
+            differences.addAll(page);
+            return true;
+          });
+      undecidedRowCount += comparison.getUndecidedRowCount();
     }
     return new Result(differences, undecidedRowCount);
   }

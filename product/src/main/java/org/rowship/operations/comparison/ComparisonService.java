@@ -42,7 +42,7 @@ public final class ComparisonService {
       TaskGroup tasks) {
     this.pool = pool;
     this.replication = replication;
-    snapshots = new OpenSnapshots(database, replication, catalogs);
+    snapshots = new OpenSnapshots(database, pool, replication, catalogs);
     repairs = new RepairService(rpc, applier);
     this.rpc = rpc;
     this.admin = admin;

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
@@ -26,6 +27,7 @@ import org.rowship.operations.comparison.ComparisonProtocol.Snapshot;
 import org.rowship.operations.comparison.ComparisonProtocol.Sum;
 import org.rowship.operations.comparison.ComparisonProtocol.Sums;
 import org.rowship.operations.comparison.ComparisonProtocol.TableVersion;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.storage.catalog.Catalog;
@@ -64,6 +66,7 @@ final class OfficeSnapshot {
   private final int[] extractedCounts = new int[BUCKET_COUNT];
 
   private final boolean isBackground;
+  private final long migrationId;
   private final VersionVector unproven;
   private final Map<Integer, VersionVector> absentBases;
   private @Nullable HeadQueries queries;
@@ -88,6 +91,7 @@ final class OfficeSnapshot {
         CatalogReader.readVersion(connection) == cachedCatalog.getVersion()
             ? cachedCatalog
             : CatalogReader.readCatalog(connection);
+    migrationId = readMigrationId(connection);
     unproven = ComparisonRequests.readUnproven(connection);
     absentBases = AbsentBases.readBasesByTableId(connection);
     releaseLocks();
@@ -117,6 +121,23 @@ final class OfficeSnapshot {
     if (isBackground && !hasCursor) {
       Sql.execute(connection, "ROLLBACK TO unlocked");
     }
+  }
+
+  /**
+   * Fails if a migration has committed since a background snapshot began. PostgreSQL resolves names
+   * in the current catalog, so the last request can have read other columns than the snapshot's.
+   */
+  void checkMigrationId(ConnectionPool pool) throws SQLException {
+    if (isBackground && pool.call(OfficeSnapshot::readMigrationId) != migrationId) {
+      throw new IllegalStateException("a migration has run during the comparison; repeat it");
+    }
+  }
+
+  private static long readMigrationId(Connection connection) throws SQLException {
+    return Sql.queryLong(
+        connection,
+        "SELECT migration_id FROM rowship.replicated_table WHERE table_id = ?",
+        Change.MIGRATION_TABLE_ID);
   }
 
   SchemaDescription describeSchema() throws SQLException {

@@ -13,6 +13,7 @@ import org.rowship.core.verify.TimeBudget;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.comparison.ComparisonProtocol.Mode;
 import org.rowship.operations.comparison.ComparisonProtocol.Target;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.Catalog;
@@ -24,6 +25,7 @@ final class OpenSnapshots implements AutoCloseable {
   private static final Duration LEASE = Duration.ofSeconds(10);
 
   private final Database database;
+  private final ConnectionPool pool;
   private final Replication replication;
   private final Supplier<Catalog> catalogs;
   private final TimeBudget budget = new TimeBudget(System.nanoTime());
@@ -37,8 +39,10 @@ final class OpenSnapshots implements AutoCloseable {
     R handle(OfficeSnapshot snapshot, Q request) throws Exception;
   }
 
-  OpenSnapshots(Database database, Replication replication, Supplier<Catalog> catalogs) {
+  OpenSnapshots(
+      Database database, ConnectionPool pool, Replication replication, Supplier<Catalog> catalogs) {
     this.database = database;
+    this.pool = pool;
     this.replication = replication;
     this.catalogs = catalogs;
   }
@@ -90,6 +94,7 @@ final class OpenSnapshots implements AutoCloseable {
       try {
         R response = handler.handle(snapshot, request);
         snapshot.releaseLocks();
+        snapshot.checkMigrationId(pool);
         renewLease(request.target());
         recordWork(request.target(), startNanos);
         return response;
