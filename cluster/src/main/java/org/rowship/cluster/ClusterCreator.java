@@ -16,7 +16,6 @@ import org.rowship.cluster.process.ExitCleanup;
 import org.rowship.cluster.process.Parallel;
 import org.rowship.cluster.proxy.LinkControl;
 import org.rowship.core.topology.Office;
-import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
@@ -73,7 +72,7 @@ final class ClusterCreator {
           new Office(
               office.id(), office.name(), office.parentId(), addresses.get(office.name()), false));
     }
-    return new NetworkConfig(new Topology(offices), network.tables());
+    return new NetworkConfig(network.topology().withOffices(offices), network.tables());
   }
 
   private static void checkReadable(Path file) throws IOException {

@@ -1,21 +1,30 @@
 package org.rowship.app.agent;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.membership.FallbackTable;
 import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.coordination.recovery.LocationGuard;
+import org.rowship.core.topology.FallbackRow;
+import org.rowship.core.topology.FallbackRules;
+import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.OfficeKey;
+import org.rowship.core.topology.Topology;
 import org.rowship.core.topology.TreeConfirmation.State;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.pki.OfficeCredentials;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.Marks;
@@ -30,7 +39,10 @@ final class MembershipKeeper {
   private final AppliedVersionVector applied;
   private final Stopwatch uptime = Stopwatch.createUnstarted();
   private final CompletableFuture<Void> confirmation = new CompletableFuture<>();
+  private final Supplier<FallbackRow> configuredFallbackRow =
+      Suppliers.memoize(this::computeConfiguredFallbackRow);
   private OfficeKey ownKey;
+  private @Nullable FallbackRow savedFallbackRow;
 
   MembershipKeeper(
       OfficeDirectory directory, Marks marks, AppliedVersionVector applied, Connection connection)
@@ -45,6 +57,7 @@ final class MembershipKeeper {
             directory.getNetwork().topology(),
             files.read().forDatabase(applied.hasRows()));
     ownKey = readOwnKey();
+    savedFallbackRow = files.readFallbackRow().orElse(null);
     readRows(connection);
   }
 
@@ -86,6 +99,7 @@ final class MembershipKeeper {
         changes,
         peerId -> marks.get(peerId).versionVector());
     files.write(state.getSaved());
+    readFallbacks(connection);
     if (state.findNewerKey(ownKey) != null) {
       // `rowship join --keep-database` replaces the key beside a running agent.
       ownKey = readOwnKey();
@@ -93,6 +107,28 @@ final class MembershipKeeper {
         LocationGuard.haltReplacedServer(connection, directory);
       }
     }
+  }
+
+  /** Until its first copy, a new office dials the fallbacks that its network file implies. */
+  private void readFallbacks(Connection connection) throws SQLException {
+    int officeId = directory.getOfficeId();
+    Fallbacks fallbacks = FallbackTable.readRows(connection).addSavedRow(savedFallbackRow);
+    FallbackRow ownRow = fallbacks.getCurrentRow(officeId);
+    if (ownRow.id() != 0) {
+      savedFallbackRow = ownRow;
+      files.writeFallbackRow(ownRow);
+    } else if (!applied.hasRows() && UnreleasedFeature.FAILOVER.isEnabled()) {
+      fallbacks = fallbacks.addSavedRow(configuredFallbackRow.get());
+    }
+    state.setFallbacks(fallbacks);
+  }
+
+  private FallbackRow computeConfiguredFallbackRow() {
+    Topology configured = directory.getNetwork().topology();
+    return configured
+        .fallbacks()
+        .addRows(FallbackRules.findDefaultChanges(configured))
+        .getCurrentRow(directory.getOfficeId());
   }
 
   private OfficeKey readOwnKey() {

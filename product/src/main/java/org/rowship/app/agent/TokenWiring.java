@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.coordination.membership.DefaultFallbacks;
 import org.rowship.coordination.membership.ParentFinder;
 import org.rowship.coordination.token.StalledWaits;
 import org.rowship.coordination.token.TokenContext;
@@ -45,6 +46,10 @@ final class TokenWiring {
             Engine.getLinkConfig(office.directory),
             office.topology);
     office.tasks.start("parent-finder", parentFinder::run);
+    office.tasks.startPeriodic(
+        "default-fallbacks",
+        OfficeContext.REFRESH_INTERVAL,
+        new DefaultFallbacks(engine, office.pool)::storeMissingRows);
     office.scheduler.schedule("stalled-waits", StalledWaits.INTERVAL, StalledWaits::cancelWaits);
     return new TokenService(
         new TokenContext(

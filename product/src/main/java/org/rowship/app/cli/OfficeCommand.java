@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       InviteCommand.class,
       MoveCommand.class,
+      FallbackCommand.class,
       RetireCommand.class,
       AdoptCommand.class,
       RecoverCommand.class,

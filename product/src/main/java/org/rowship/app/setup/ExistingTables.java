@@ -18,10 +18,7 @@ final class ExistingTables {
 
   static void enableTables(Connection connection, List<TableConfig> tables, ChangeId seed)
       throws SQLException {
-
-    for (String name : InternalTables.NAMES) {
-      TableInstaller.enableTable(connection, new TableConfig(name, false, null), seed);
-    }
+    InternalTables.enableMissingTables(connection, seed);
     SequenceModes.assignModes(connection, tables);
     for (TableConfig table : tables) {
       TableInstaller.enableTable(connection, table, seed);

@@ -3,6 +3,7 @@ package org.rowship.app.setup;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.rowship.coordination.membership.FallbackTable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
@@ -35,6 +36,7 @@ public record HeadTableSetup(NetworkConfig network) implements Installer.TableSe
           office.parentId(),
           office.address());
     }
+    FallbackTable.storeInitialRows(connection, network.topology());
     VersionVectorStore.APPLIED.append(connection, VersionVector.of(seed));
     VersionVectorStore.LOG_START.append(connection, VersionVector.of(seed));
   }

@@ -15,6 +15,7 @@ import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.CascadeTriggers;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.IncompatibilityFinder;
+import org.rowship.storage.catalog.InternalTables;
 import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.SequenceModes;
 import org.rowship.storage.catalog.Table;
@@ -111,6 +112,7 @@ public record JoinTableSetup(
     for (TableEntry table : current.tables()) {
       TableInstaller.installTable(connection, table, seed);
     }
+    InternalTables.enableMissingTables(connection, seed);
     ExistingTables.recordInitialTables(connection, current.initialTables());
     current.insertHistory(connection);
   }

@@ -24,9 +24,14 @@ public record Enrolment(
    *
    * @param schemaOffset the start of the requested {@link SchemaPart}; null if the invited office
    *     or its parent has a release before 0.3.0
+   * @param formatVersion of the invited office; null if it or its parent has a release before 0.4.0
    */
   record Request(
-      String officeName, byte[] publicKey, boolean needsDump, @Nullable Integer schemaOffset) {
+      String officeName,
+      byte[] publicKey,
+      boolean needsDump,
+      @Nullable Integer schemaOffset,
+      @Nullable Integer formatVersion) {
     /** Returns {@code schemaOffset}, or refuses a request without it. */
     int requireSchemaOffset() {
       if (schemaOffset == null) {

@@ -13,8 +13,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import org.rowship.coordination.membership.MembershipFiles;
+import org.rowship.core.topology.FallbackRules;
+import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Sql;
@@ -127,6 +130,7 @@ final class HeadEnrolmentService {
     Office.checkName(request.officeName());
     Office parent =
         Registrar.checkActive(topology.findOffice(request.parentName()), request.parentName());
+    FallbackRules.checkParent(topology, parent);
     String address =
         request.address() == null
             ? null
@@ -159,6 +163,12 @@ final class HeadEnrolmentService {
       throws IOException, GeneralSecurityException, SQLException {
     Enrolment.Request request = redemption.request();
     int offset = request.requireSchemaOffset();
+    if (request.formatVersion() == null
+        && !replication.getTopology().fallbacks().equals(Fallbacks.NONE)) {
+      throw new IllegalArgumentException(
+          "the network has fallbacks, which release 0.3.0 cannot store; install Rowship %s at %s, and repeat the join"
+              .formatted(FormatVersion.RELEASE, request.officeName()));
+    }
     byte[] certificate =
         registrar
             .redeemInvitation(request.officeName(), redemption.serialNumber(), request.publicKey())

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
@@ -65,7 +66,11 @@ public final class Invitee {
             invitation.parentId(),
             Json.encode(
                 new Enrolment.Request(
-                    invitation.officeName(), key.publicKey(), needsDump, schemaOffset)));
+                    invitation.officeName(),
+                    key.publicKey(),
+                    needsDump,
+                    schemaOffset,
+                    FormatVersion.CURRENT)));
     return Json.decode(response, Enrolment.class);
   }
 

@@ -2,6 +2,10 @@ package org.rowship.coordination.membership;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.FallbackRow;
+import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
@@ -21,6 +25,10 @@ public final class MembershipEditor {
    */
   public record Retirement(
       String office, long tokenCount, boolean acceptsLateEdits, boolean dryRun) {}
+
+  /** An office's fallbacks after a change. */
+  public record FallbackChange(
+      String office, List<String> fallbacks, boolean isDefault, boolean standby, boolean dryRun) {}
 
   private final Connection connection;
   private final boolean isDryRun;
@@ -96,6 +104,56 @@ public final class MembershipEditor {
     return new Retirement(officeName, tokenCount, acceptsLateEdits, isDryRun);
   }
 
+  /** Sets the fallbacks of an office. With null {@code fallbackNames}, it gets the default ones. */
+  public FallbackChange setFallbacks(String officeName, @Nullable List<String> fallbackNames)
+      throws SQLException {
+    Office office = getOffice(officeName);
+    List<Office> fallbacks =
+        fallbackNames == null ? List.of() : fallbackNames.stream().map(this::getOffice).toList();
+    FallbackRules.checkFallbacks(topology, office, fallbacks);
+    FallbackRow row =
+        fallbackNames == null
+            ? FallbackRow.ofDefault(office.id())
+            : FallbackRow.ofList(office.id(), fallbacks.stream().map(Office::id).toList());
+    FallbackRules.checkAddresses(topology, row);
+    return storeFallbackRow(row.withStandby(topology.isStandby(office.id())));
+  }
+
+  public FallbackChange setStandby(String officeName, boolean isStandby) throws SQLException {
+    Office office = getOffice(officeName);
+    if (isStandby) {
+      FallbackRules.checkStandby(topology, office);
+      FallbackRules.checkAddresses(topology, FallbackRow.ofDefault(office.id()).withStandby(true));
+    }
+    return storeFallbackRow(topology.fallbacks().getCurrentRow(office.id()).withStandby(isStandby));
+  }
+
+  void storeDefaultFallbacks() throws SQLException {
+    endTransaction();
+  }
+
+  private FallbackChange storeFallbackRow(FallbackRow row) throws SQLException {
+    List<String> outdatedNames = FallbackTable.readOutdatedOffices(connection);
+    if (!outdatedNames.isEmpty()) {
+      throw new IllegalArgumentException(
+          "fallbacks need release 0.4.0 at every office; upgrade, join or retire "
+              + String.join(", ", outdatedNames));
+    }
+    int officeId = row.officeId();
+    FallbackTable.insertRows(
+        connection,
+        List.of(row.withRevision(topology.fallbacks().getCurrentRow(officeId).revision() + 1)));
+    FallbackTable.storeDefaults(connection);
+    Topology changed = OfficeTable.readTopology(connection).orElseThrow();
+    endTransaction();
+    return new FallbackChange(
+        changed.getName(officeId),
+        changed.getFallbackIds(officeId).stream().map(changed::getName).toList(),
+        row.isDefault(),
+        row.isStandby(),
+        isDryRun);
+  }
+
   private void recordMove(int officeId, int oldParentId, int newParentId) throws SQLException {
     Sql.update(
         connection,
@@ -115,6 +173,7 @@ public final class MembershipEditor {
   }
 
   private void endTransaction() throws SQLException {
+    FallbackTable.storeDefaults(connection);
     if (isDryRun) {
       connection.rollback();
     } else {

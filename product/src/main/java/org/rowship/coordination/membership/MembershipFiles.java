@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import org.rowship.core.topology.FallbackRow;
 import org.rowship.core.topology.MembershipState.Saved;
 import org.rowship.core.topology.OfficeKey;
 import org.rowship.core.topology.OfficeRow;
@@ -18,12 +20,15 @@ import org.rowship.platform.config.StateFile;
 public final class MembershipFiles {
   private final StateFile<OfficeRow[]> treeFile;
   private final StateFile<OfficeKey[]> keysFile;
+  private final StateFile<FallbackRow> fallbacksFile;
   private final StateFile<State> confirmationFile;
   private final Path confirmationPath;
 
   public MembershipFiles(Path directory) {
     treeFile = new StateFile<>(directory.resolve(OfficeDirectory.TREE_FILE), OfficeRow[].class);
     keysFile = new StateFile<>(directory.resolve(OfficeDirectory.KEYS_FILE), OfficeKey[].class);
+    fallbacksFile =
+        new StateFile<>(directory.resolve(OfficeDirectory.FALLBACKS_FILE), FallbackRow.class);
     confirmationPath = directory.resolve("tree-confirmation.json");
     confirmationFile = new StateFile<>(confirmationPath, State.class);
   }
@@ -39,6 +44,15 @@ public final class MembershipFiles {
     if (saved.confirmation() == State.CONFIRMED && Files.exists(confirmationPath)) {
       confirmationFile.write(State.CONFIRMED);
     }
+  }
+
+  /** Returns this office's own row of {@code rowship.office_fallback}. */
+  public Optional<FallbackRow> readFallbackRow() {
+    return fallbacksFile.read();
+  }
+
+  public void writeFallbackRow(FallbackRow row) {
+    fallbacksFile.write(row);
   }
 
   public State readConfirmation() {

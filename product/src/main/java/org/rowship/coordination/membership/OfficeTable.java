@@ -36,7 +36,9 @@ public final class OfficeTable {
     List<Office> offices = readOffices(connection);
     return offices.isEmpty()
         ? Optional.empty()
-        : Optional.of(MembershipRules.repairTree(new Topology(offices)));
+        : Optional.of(
+            MembershipRules.repairTree(
+                new Topology(offices, FallbackTable.readFallbacks(connection))));
   }
 
   /** Returns the rows with their stored parents, which need not form a tree. */

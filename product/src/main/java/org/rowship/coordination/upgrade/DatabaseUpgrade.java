@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.FormatVersion;
-import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.ScriptDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
@@ -26,7 +25,6 @@ import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.SchemaScripts;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
-import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.MissingChecksums;
 import org.rowship.storage.store.SurplusTombstones;
@@ -216,17 +214,9 @@ public final class DatabaseUpgrade {
     if (CaptureUpgrade.isUnfinished(connection)) {
       SchemaScripts.runNewScripts(connection, "upgrade/after", officeId);
     }
-    long origin = LocalState.readOrigin(connection);
-    for (String name : InternalTables.NAMES) {
-      if (Sql.queryBoolean(
-          connection,
-          "SELECT NOT EXISTS (SELECT FROM rowship.replicated_table WHERE relation = ?::regclass)",
-          name)) {
-        // The table is empty, so no row gets this change ID.
-        TableInstaller.enableTable(
-            connection, new TableConfig(name, false, null), new ChangeId(origin, 1));
-      }
-    }
+    // The tables are empty, so no row gets this change ID.
+    InternalTables.enableMissingTables(
+        connection, new ChangeId(LocalState.readOrigin(connection), 1));
     if (needsFormat3Repairs()) {
       InvalidTokenKeys.deleteTokens(connection, CatalogReader.readCatalog(connection));
       InlineLateEdits.storeInChunks(connection, officeId);

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The current and the former fallbacks of all offices. It is immutable. */
@@ -12,6 +13,7 @@ public final class Fallbacks {
   private static final Comparator<FallbackRow> ROW_ORDER =
       Comparator.comparingInt(FallbackRow::officeId)
           .thenComparingInt(FallbackRow::revision)
+          .thenComparing(row -> !row.isDefault())
           .thenComparingLong(FallbackRow::id);
 
   public static final Fallbacks NONE = new Fallbacks(List.of());
@@ -32,6 +34,24 @@ public final class Fallbacks {
   public FallbackRow getCurrentRow(int officeId) {
     FallbackRow row = currentRowsByOfficeId.get(officeId);
     return row == null ? FallbackRow.ofDefault(officeId) : row;
+  }
+
+  public Fallbacks addRows(Collection<FallbackRow> newRows) {
+    return new Fallbacks(Stream.concat(rows.stream(), newRows.stream()).toList());
+  }
+
+  /**
+   * Adds {@code saved} if it is newer than the rows of its office. An office whose database is
+   * restored or emptied then still dials its fallbacks. Those admit it only by their own rows.
+   */
+  public Fallbacks addSavedRow(@Nullable FallbackRow saved) {
+    if (saved == null) {
+      return this;
+    }
+    FallbackRow current = currentRowsByOfficeId.get(saved.officeId());
+    return current == null || current.revision() < saved.revision()
+        ? addRows(List.of(saved))
+        : this;
   }
 
   @Override

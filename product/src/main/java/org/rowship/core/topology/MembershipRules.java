@@ -24,7 +24,12 @@ public final class MembershipRules {
           "moving " + office.name() + " below " + parent.name() + " would create a cycle");
     } else if (parent.address() == null) {
       throw new IllegalArgumentException(parent.name() + " has no address that children can dial");
+    } else if (topology.isStandby(office.id()) && parent.id() != office.parentId()) {
+      throw new IllegalArgumentException(
+          "%s is a standby, whose parent is the head office; first run 'rowship office fallback %1$s --no-standby'"
+              .formatted(office.name()));
     }
+    FallbackRules.checkParent(topology, parent);
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code office} can be retired. */

@@ -67,6 +67,11 @@ public final class MembershipState implements Supplier<Topology> {
     tree.setStoredRows(rows, applied, peerChanges);
   }
 
+  /** Replaces the configured fallbacks, or those of the last call. */
+  public synchronized void setFallbacks(Fallbacks fallbacks) {
+    tree.setFallbacks(fallbacks);
+  }
+
   /**
    * Stops admitting each child that has lost its row too, so that it returns to the parent in the
    * table. The next {@link #setStoredRows} completes it.

@@ -87,7 +87,7 @@ public record Topology(List<Office> offices, Fallbacks fallbacks) {
       return List.of();
     }
     return fallbacks.getCurrentRow(officeId).fallbackIds().stream()
-        .filter(id -> id != officeId && id != office.parentId() && acceptsConnections(id))
+        .filter(id -> id != officeId && id != office.parentId() && canBeFallback(id))
         .toList();
   }
 
@@ -122,27 +122,34 @@ public record Topology(List<Office> offices, Fallbacks fallbacks) {
   public boolean isStandby(int officeId) {
     return fallbacks.getCurrentRow(officeId).isStandby()
         && getParentId(officeId) != Office.NONE
-        && acceptsConnections(officeId);
+        && canBeFallback(officeId);
   }
 
   /**
    * Returns a number that orders the offices as route roots, the lowest first: the head office, the
-   * standbys, and the others by depth, each group by ID. An unknown office is last.
+   * standbys, and the others by depth, each group by ID. At each depth, the offices that cannot be
+   * fallbacks are last, so that they can use the others. An unknown office is last of all.
    */
   public int getRank(int officeId) {
     int group;
     if (findOffice(officeId) == null) {
-      group = Office.MAX_ID + 1;
+      group = 2 * (Office.MAX_ID + 1);
     } else if (isStandby(officeId)) {
       group = 1;
     } else {
-      int depth = MembershipRules.getPathToRoot(this, officeId).size() - 1;
-      group = depth == 0 ? 0 : 1 + depth;
+      int depth = getDepth(officeId);
+      group = depth == 0 ? 0 : 2 * depth + (canBeFallback(officeId) ? 0 : 1);
     }
     return group * (Office.MAX_ID + 1) + officeId;
   }
 
-  private boolean acceptsConnections(int officeId) {
+  /** Returns the number of ancestors of {@code officeId}. */
+  public int getDepth(int officeId) {
+    return MembershipRules.getPathToRoot(this, officeId).size() - 1;
+  }
+
+  /** Returns whether {@code officeId} can be a fallback or a standby. */
+  public boolean canBeFallback(int officeId) {
     Office office = findOffice(officeId);
     return office != null && !office.retired() && office.address() != null;
   }

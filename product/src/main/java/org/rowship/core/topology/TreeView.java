@@ -25,6 +25,7 @@ final class TreeView {
   private VersionVector applied = VersionVector.EMPTY;
   private List<OfficeRow> lostRows = List.of();
   private Topology stored;
+  private Fallbacks fallbacks;
   private @Nullable Office foundParent;
   private volatile Topology topology;
 
@@ -33,6 +34,7 @@ final class TreeView {
     this.configured = configured;
     this.savedRows = new SavedRows(savedRows);
     stored = configured;
+    fallbacks = configured.fallbacks();
     topology = configured;
   }
 
@@ -63,6 +65,13 @@ final class TreeView {
   void setFoundParent(Office parent) {
     foundParent = parent;
     updateTopology();
+  }
+
+  void setFallbacks(Fallbacks newFallbacks) {
+    if (!newFallbacks.equals(fallbacks)) {
+      fallbacks = newFallbacks;
+      updateTopology();
+    }
   }
 
   /** Makes {@code peerId} a child if its lost row says so. */
@@ -160,6 +169,6 @@ final class TreeView {
               row != null && row.retired()));
       offices.computeIfPresent(officeId, (id, office) -> office.withParent(parent.id()));
     }
-    topology = MembershipRules.repairTree(stored.withOffices(List.copyOf(offices.values())));
+    topology = MembershipRules.repairTree(new Topology(List.copyOf(offices.values()), fallbacks));
   }
 }

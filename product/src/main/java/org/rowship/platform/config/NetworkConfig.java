@@ -51,6 +51,7 @@ public record NetworkConfig(
       if (office.address() != null) {
         entry.put("address", office.address());
       }
+      FallbackEntries.addKeys(entry, topology, office.id());
       officeEntries.put(office.name(), entry);
     }
     Map<String, Object> tableEntries = new LinkedHashMap<>();

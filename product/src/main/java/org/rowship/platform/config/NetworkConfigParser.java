@@ -42,17 +42,17 @@ final class NetworkConfigParser {
     Topology topology = new Topology(offices);
     checkTree(officeEntries, topology);
     return new NetworkConfig(
-        topology, parseTables(root.getMapping("tables", "'tables'")), databaseUrls);
+        topology.withFallbacks(FallbackEntries.parseFallbacks(officeEntries, topology)),
+        parseTables(root.getMapping("tables", "'tables'")),
+        databaseUrls);
   }
 
   private static Office parseOffice(YamlMapping officeEntries, String name) {
-    try {
-      Office.checkName(name);
-    } catch (IllegalArgumentException e) {
-      throw officeEntries.createError(name, String.valueOf(e.getMessage()));
-    }
+    officeEntries.checkValue(name, () -> Office.checkName(name));
     YamlMapping entry = getOfficeEntry(officeEntries, name);
-    entry.checkKeys(List.of("id", "parent", "address", "database"));
+    List<String> keys = new ArrayList<>(List.of("id", "parent", "address", "database"));
+    keys.addAll(FallbackEntries.getKeys());
+    entry.checkKeys(keys);
     String parent = entry.findString("parent");
     if (parent != null && !officeEntries.getKeys().contains(parent)) {
       throw entry.createError(

@@ -13,6 +13,8 @@ public final class OfficeDirectory {
   /** The agent's copy of {@code rowship.office}. */
   public static final String TREE_FILE = "tree.json";
 
+  public static final String FALLBACKS_FILE = "fallbacks.json";
+
   /** The newest known key of each office. */
   public static final String KEYS_FILE = "keys.json";
 
@@ -48,6 +50,7 @@ public final class OfficeDirectory {
       throws IOException {
     Files.createDirectories(path);
     Files.deleteIfExists(path.resolve(TREE_FILE));
+    Files.deleteIfExists(path.resolve(FALLBACKS_FILE));
     Files.deleteIfExists(path.resolve(KEYS_FILE));
     network.write(path.resolve(NETWORK_FILE));
     settings.write(path.resolve(SETTINGS_FILE));

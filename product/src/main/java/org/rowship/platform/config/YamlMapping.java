@@ -22,6 +22,7 @@ import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 import org.yaml.snakeyaml.parser.ParserImpl;
 import org.yaml.snakeyaml.reader.StreamReader;
@@ -118,6 +119,29 @@ final class YamlMapping {
       throw createError(key, "'" + key + "' of " + description + " must be a single value");
     }
     return scalar.getValue();
+  }
+
+  /** Returns null if {@code key} is missing. */
+  @Nullable List<String> findStringList(String key) {
+    NodeTuple entry = entries.get(key);
+    if (entry == null) {
+      return null;
+    }
+    if (entry.getValueNode() instanceof SequenceNode sequence
+        && sequence.getValue().stream().allMatch(ScalarNode.class::isInstance)) {
+      return sequence.getValue().stream().map(node -> ((ScalarNode) node).getValue()).toList();
+    }
+    throw createError(
+        key, "'" + key + "' of " + description + " must be a list, such as [a, b] or []");
+  }
+
+  /** Adds the line of {@code key} to an {@link IllegalArgumentException} of {@code check}. */
+  void checkValue(String key, Runnable check) {
+    try {
+      check.run();
+    } catch (IllegalArgumentException e) {
+      throw createError(key, String.valueOf(e.getMessage()));
+    }
   }
 
   String getString(String key) {

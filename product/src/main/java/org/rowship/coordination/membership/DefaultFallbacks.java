@@ -1,0 +1,40 @@
+package org.rowship.coordination.membership;
+
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.FallbackRules;
+import org.rowship.core.topology.Topology;
+import org.rowship.platform.config.UnreleasedFeature;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.replication.progress.OfficeProgress;
+
+/**
+ * The head office's job that stores the default fallbacks after the last office's upgrade, after an
+ * invitation, and after a restore has forked the membership.
+ */
+public final class DefaultFallbacks {
+  private final OfficeProgress office;
+  private final ConnectionPool pool;
+  private @Nullable Topology completeTopology;
+
+  public DefaultFallbacks(OfficeProgress office, ConnectionPool pool) {
+    this.office = office;
+    this.pool = pool;
+  }
+
+  /** Runs no query unless this is the head office and a default is missing. */
+  public void storeMissingRows() throws SQLException {
+    Topology topology = office.getTopology();
+    if (!UnreleasedFeature.FAILOVER.isEnabled()
+        || topology.getHead().id() != office.getOfficeId()
+        || !office.hasRows()
+        || topology.equals(completeTopology)) {
+      return;
+    }
+    if (FallbackRules.findDefaultChanges(topology).isEmpty()) {
+      completeTopology = topology;
+    } else if (pool.call(FallbackTable::readOutdatedOffices).isEmpty()) {
+      pool.run(connection -> new MembershipEditor(connection, false).storeDefaultFallbacks());
+    }
+  }
+}
