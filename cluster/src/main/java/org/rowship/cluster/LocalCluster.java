@@ -143,7 +143,11 @@ public final class LocalCluster {
     boolean wasStopped = proxy.getState() == ManagedProcess.State.STOPPED;
     try {
       for (ClusterState.Member member : state.members()) {
-        links.resetLink(member.name(), member.computeSocksPort(), member.computeListenPort());
+        links.resetLink(
+            member.name(),
+            member.computeSocksPort(),
+            member.computeListenPort(),
+            getOffice(member.name()).getDirectory());
       }
       startProxy();
       Parallel.forEach(offices.values(), office -> office.resume(ProcessKind.BOTH));
@@ -190,7 +194,10 @@ public final class LocalCluster {
     PortRange.releasePorts(state.controlPort());
   }
 
-  /** Silently drops the traffic between an office and its parent. */
+  /**
+   * Silently drops the traffic between an office and its parent, and that of each connection to a
+   * fallback that leaves or enters its subtree.
+   */
   public void cutLink(String officeName, LinkConditions.Direction direction) throws IOException {
     updateLink(officeName, conditions -> conditions.withCut(direction));
   }
@@ -208,7 +215,6 @@ public final class LocalCluster {
             LinkConditions.HEALTHY.withSpeed(conditions.delayMs(), conditions.bandwidthMbitS()));
   }
 
-  /** Ends both a cut and a slowdown. */
   public void slowAllLinks(int delayMs, double bandwidthMbitS) throws IOException {
     for (LocalOffice office : getOffices()) {
       if (office.getId() != getHead().getId()) {
@@ -217,15 +223,34 @@ public final class LocalCluster {
     }
   }
 
+  /** Ends both a cut and a slowdown, also toward single peers. */
   public void healLink(String officeName) throws IOException {
     updateLink(officeName, conditions -> LinkConditions.HEALTHY);
+    for (String peerName : links.getAffectedPeers(officeName)) {
+      healLink(officeName, peerName);
+    }
+  }
+
+  /** Cuts only the connections between two offices. Up is toward {@code peerName}. */
+  public void cutLink(String officeName, String peerName, LinkConditions.Direction direction)
+      throws IOException {
+    updatePair(officeName, peerName, conditions -> conditions.withCut(direction));
+  }
+
+  public void slowLink(String officeName, String peerName, int delayMs, double bandwidthMbitS)
+      throws IOException {
+    updatePair(officeName, peerName, conditions -> conditions.withSpeed(delayMs, bandwidthMbitS));
+  }
+
+  public void healLink(String officeName, String peerName) throws IOException {
+    updatePair(officeName, peerName, conditions -> LinkConditions.HEALTHY);
   }
 
   public LinkConditions getLinkConditions(String officeName) throws IOException {
     return links.getConditions(getOffice(officeName).getName());
   }
 
-  /** Returns the traffic of each office's link to its parent, or nothing if the cluster is down. */
+  /** Returns the traffic of all that each office has dialed, or nothing if the cluster is down. */
   public Map<String, LinkTraffic> getLinkTraffic() throws IOException {
     return proxy.getState() == ManagedProcess.State.RUNNING ? links.getTraffic() : Map.of();
   }
@@ -236,10 +261,23 @@ public final class LocalCluster {
       throw new IllegalArgumentException(
           "'" + officeName + "' is the head office and has no link to a parent; name a child");
     }
+    checkProxyStarted();
+    links.updateConditions(officeName, change);
+  }
+
+  private void updatePair(String officeName, String peerName, UnaryOperator<LinkConditions> change)
+      throws IOException {
+    if (getOffice(officeName).getId() == getOffice(peerName).getId()) {
+      throw new IllegalArgumentException("--peer must name another office than '" + peerName + "'");
+    }
+    checkProxyStarted();
+    links.updatePairConditions(officeName, peerName, change);
+  }
+
+  private void checkProxyStarted() throws IOException {
     if (proxy.getState() == ManagedProcess.State.STOPPED) {
       throw new IllegalStateException("the cluster is down; start it with 'rowship cluster up'");
     }
-    links.updateConditions(officeName, change);
   }
 
   private void startProcesses(LocalOffice office, ProcessKind kind) throws IOException {
@@ -267,7 +305,8 @@ public final class LocalCluster {
                 Commands.buildJavaCommand(
                     PROXY_JAVA_OPTIONS,
                     LinkProxy.class.getName(),
-                    layout.getLinksFile().toString()));
+                    layout.getLinksFile().toString(),
+                    layout.getNetworkFile().toString()));
           }
           proxy.waitUntilReady(this::isProxyReady);
         });

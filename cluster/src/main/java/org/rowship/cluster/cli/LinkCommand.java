@@ -1,6 +1,7 @@
 package org.rowship.cluster.cli;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.rowship.cluster.proxy.LinkConditions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,12 +16,21 @@ import picocli.CommandLine.Parameters;
 final class LinkCommand {
   private static final String OFFICE_DESCRIPTION = "The office at the lower end of the link.";
 
+  static final class PeerOption {
+    @Option(
+        names = "--peer",
+        paramLabel = "OTHER",
+        description = "Only the connections between OFFICE and OTHER, which counts as its parent.")
+    private @Nullable String name;
+  }
+
   @Command(
       name = "cut",
       description = "Drops the link's traffic silently.",
       footer = "  rowship cluster link cut depot-1 --directory /tmp/net")
   void cutLink(
       @Mixin ClusterDirectoryOption directory,
+      @Mixin PeerOption peer,
       @Parameters(paramLabel = "OFFICE", description = OFFICE_DESCRIPTION) String officeName,
       @Option(
               names = "--direction",
@@ -29,7 +39,11 @@ final class LinkCommand {
               description = "Only the traffic to (up) or from (down) the parent. Default: both.")
           LinkConditions.Direction direction)
       throws IOException {
-    directory.open().cutLink(officeName, direction);
+    if (peer.name == null) {
+      directory.open().cutLink(officeName, direction);
+    } else {
+      directory.open().cutLink(officeName, peer.name, direction);
+    }
   }
 
   @Command(
@@ -38,6 +52,7 @@ final class LinkCommand {
       footer = "  rowship cluster link slow depot-1 --delay-ms 50 --mbit-s 10 --directory /tmp/net")
   void slowLink(
       @Mixin ClusterDirectoryOption directory,
+      @Mixin PeerOption peer,
       @Parameters(paramLabel = "OFFICE", description = OFFICE_DESCRIPTION) String officeName,
       @Option(names = "--delay-ms", paramLabel = "N", description = "One-way delay. Default: 0.")
           int delayMs,
@@ -47,7 +62,11 @@ final class LinkCommand {
               description = "Bandwidth in each direction. Default: 0, for no limit.")
           double bandwidthMbitS)
       throws IOException {
-    directory.open().slowLink(officeName, delayMs, bandwidthMbitS);
+    if (peer.name == null) {
+      directory.open().slowLink(officeName, delayMs, bandwidthMbitS);
+    } else {
+      directory.open().slowLink(officeName, peer.name, delayMs, bandwidthMbitS);
+    }
   }
 
   @Command(
@@ -56,8 +75,13 @@ final class LinkCommand {
       footer = "  rowship cluster link heal depot-1 --directory /tmp/net")
   void healLink(
       @Mixin ClusterDirectoryOption directory,
+      @Mixin PeerOption peer,
       @Parameters(paramLabel = "OFFICE", description = OFFICE_DESCRIPTION) String officeName)
       throws IOException {
-    directory.open().healLink(officeName);
+    if (peer.name == null) {
+      directory.open().healLink(officeName);
+    } else {
+      directory.open().healLink(officeName, peer.name);
+    }
   }
 }

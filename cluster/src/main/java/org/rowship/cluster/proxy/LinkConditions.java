@@ -1,7 +1,7 @@
 package org.rowship.cluster.proxy;
 
 /**
- * The simulated state of the link between an office and its parent.
+ * The simulated state of the link between an office and its parent, or another peer.
  *
  * @param upCut whether nothing gets from the office to its parent
  * @param downCut whether nothing gets from the parent to the office
@@ -36,6 +36,21 @@ public record LinkConditions(boolean upCut, boolean downCut, int delayMs, double
         downCut || direction != Direction.UP,
         delayMs,
         bandwidthMbitS);
+  }
+
+  /** Keeps the speed. */
+  LinkConditions addCuts(LinkConditions other) {
+    return new LinkConditions(
+        upCut || other.upCut, downCut || other.downCut, delayMs, bandwidthMbitS);
+  }
+
+  /** Returns the conditions as the other end sees them. */
+  LinkConditions reverseCuts() {
+    return new LinkConditions(downCut, upCut, delayMs, bandwidthMbitS);
+  }
+
+  boolean limitsSpeed() {
+    return delayMs > 0 || bandwidthMbitS > 0;
   }
 
   public LinkConditions withSpeed(int newDelayMs, double newBandwidthMbitS) {

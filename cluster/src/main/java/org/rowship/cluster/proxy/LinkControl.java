@@ -6,7 +6,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.rowship.cluster.process.FileMutex;
 import org.rowship.platform.config.Json;
@@ -32,8 +32,11 @@ public final class LinkControl {
   }
 
   /** Adds a healthy link, or heals it. It takes effect at the next call of the proxy. */
-  public void resetLink(String officeName, int socksPort, int listenPort) throws IOException {
-    ProxyConfig.Entry entry = new ProxyConfig.Entry(socksPort, listenPort, LinkConditions.HEALTHY);
+  public void resetLink(String officeName, int socksPort, int listenPort, Path directory)
+      throws IOException {
+    ProxyConfig.Entry entry =
+        new ProxyConfig.Entry(
+            socksPort, listenPort, directory.toString(), LinkConditions.HEALTHY, Map.of());
     updateConfig(config -> config.withLink(officeName, entry));
   }
 
@@ -47,16 +50,26 @@ public final class LinkControl {
       throws IOException {
     updateConfig(
         config -> {
-          ProxyConfig.Entry entry = Objects.requireNonNull(config.links().get(officeName));
+          ProxyConfig.Entry entry = config.getEntry(officeName);
           return config.withLink(
-              officeName,
-              new ProxyConfig.Entry(
-                  entry.socksPort(), entry.listenPort(), change.apply(entry.conditions())));
+              officeName, entry.withConditions(change.apply(entry.conditions())));
         });
     getTraffic();
   }
 
-  /** Returns the traffic of each office's link to its parent. */
+  /** Changes the connections between two offices, whichever dials. Up is toward the peer. */
+  public void updatePairConditions(
+      String officeName, String peerName, UnaryOperator<LinkConditions> change) throws IOException {
+    updateConfig(config -> config.withPair(officeName, peerName, change));
+    getTraffic();
+  }
+
+  /** Returns the offices to which {@code officeName} has conditions of their own. */
+  public Set<String> getAffectedPeers(String officeName) throws IOException {
+    return readConfig(file).getEntry(officeName).peers().keySet();
+  }
+
+  /** Returns the traffic of the connections that each office has dialed. */
   public Map<String, LinkTraffic> getTraffic() throws IOException {
     try (Socket socket =
         new Socket(InetAddress.getLoopbackAddress(), readConfig(file).controlPort())) {

@@ -3,32 +3,26 @@ package org.rowship.cluster.proxy;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** One direction of a link. Its connections share the bandwidth. */
+/** One direction of the connections that one office has dialed to one other. */
 final class LinkDirection {
-  /** How much unused transmission time may be made up for, since timers fire late. */
-  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  private static final int PACKET_BYTES = 1460;
-  private static final long QUEUE_BYTES = 128 << 10;
-  private static final long MAX_IN_FLIGHT_BYTES = 16 << 20;
-
   private final Set<Pipe> pipes = new HashSet<>();
-  private final AtomicLong deliveredByteCount = new AtomicLong();
-  private boolean cut;
-  private long delayNanos;
-  private double bytesPerNano = Double.POSITIVE_INFINITY;
-  private long idleAtNanos = System.nanoTime();
+  private final Line sharedLine;
+  private final Line ownLine;
+  private Line line;
+  private boolean isCut;
 
-  void setConditions(boolean isCut, LinkConditions conditions) {
-    cut = isCut;
-    delayNanos = TimeUnit.MILLISECONDS.toNanos(conditions.delayMs());
-    bytesPerNano =
-        conditions.bandwidthMbitS() == 0
-            ? Double.POSITIVE_INFINITY
-            : conditions.bandwidthMbitS() / 8000;
+  /** {@code sharedLine} carries all that the office dials, unless a pair has its own speed. */
+  LinkDirection(Line sharedLine) {
+    this.sharedLine = sharedLine;
+    ownLine = sharedLine.createSibling();
+    line = sharedLine;
+  }
+
+  void setConditions(boolean newIsCut, LinkConditions pairConditions) {
+    isCut = newIsCut;
+    ownLine.setSpeed(pairConditions);
+    line = pairConditions.limitsSpeed() ? ownLine : sharedLine;
     List.copyOf(pipes).forEach(Pipe::rescheduleDelivery);
   }
 
@@ -41,31 +35,10 @@ final class LinkDirection {
   }
 
   boolean isCut() {
-    return cut;
+    return isCut;
   }
 
-  long getDeliveredByteCount() {
-    return deliveredByteCount.get();
-  }
-
-  /** Returns how much a connection may buffer: the bandwidth-delay product and a router's queue. */
-  long getBufferLimit() {
-    return QUEUE_BYTES
-        + (delayNanos == 0 ? 0 : (long) Math.min(MAX_IN_FLIGHT_BYTES, bytesPerNano * delayNanos));
-  }
-
-  /** Returns the size of one delivery: 2 ms of transmission, and at least a packet. */
-  int getMaxChunkSize() {
-    return (int) Math.max(PACKET_BYTES, bytesPerNano * TimeUnit.MILLISECONDS.toNanos(2));
-  }
-
-  /** Returns when {@code byteCount} bytes that were sent at {@code sentAtNanos} have arrived. */
-  long getArrivalNanos(long sentAtNanos, int byteCount) {
-    return Math.max(sentAtNanos + delayNanos, idleAtNanos) + (long) (byteCount / bytesPerNano);
-  }
-
-  void recordDelivery(long arrivalNanos, long nowNanos, int byteCount) {
-    idleAtNanos = Math.max(arrivalNanos, nowNanos - BURST_NANOS);
-    deliveredByteCount.addAndGet(byteCount);
+  Line getLine() {
+    return line;
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.cluster.proxy;
 
+import com.google.common.collect.Maps;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -13,29 +14,39 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.Json;
 
 /**
- * The process that simulates a local cluster's links. Each office dials its parent through a SOCKS5
- * port of its own, so the link stays the office's when it moves to another parent.
+ * The process that simulates a local cluster's links. Each office dials through a SOCKS5 port of
+ * its own, so the link stays the office's when it moves to another parent.
  */
 public final class LinkProxy implements AutoCloseable {
   static final String HOST = "127.0.0.1";
 
+  /** How soon the cut of a subtree follows a move or a new fallback. */
+  private static final long REFRESH_INTERVAL_MS = 250;
+
   private final Path file;
+  private final Function<ProxyConfig, Topology> topologyReader;
   private final EventLoopGroup controlLoop = createEventLoops(1);
   private final EventLoopGroup linkLoops =
       createEventLoops(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
   private final Map<String, SimulatedLink> links = new LinkedHashMap<>();
   private final Set<Integer> allowedPorts = ConcurrentHashMap.newKeySet();
 
-  LinkProxy(Path file) throws IOException {
+  private ProxyConfig config;
+
+  LinkProxy(Path file, Function<ProxyConfig, Topology> topologyReader) throws IOException {
     this.file = file;
-    int controlPort = LinkControl.readConfig(file).controlPort();
+    this.topologyReader = topologyReader;
+    config = LinkControl.readConfig(file);
     reloadConfig();
     new ServerBootstrap()
         .group(controlLoop)
@@ -51,13 +62,18 @@ public final class LinkProxy implements AutoCloseable {
                     .addListener(ChannelFutureListener.CLOSE);
               }
             })
-        .bind(HOST, controlPort)
+        .bind(HOST, config.controlPort())
         .syncUninterruptibly();
+    var unused =
+        controlLoop.scheduleWithFixedDelay(
+            this::refreshSubtreeCuts, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
-  /** Takes the path of the {@link LinkControl} file. */
+  /** Takes the paths of the {@link LinkControl} file and of the network file. */
   public static void main(String[] arguments) throws InterruptedException {
-    try (LinkProxy proxy = new LinkProxy(Path.of(arguments[0]))) {
+    try (LinkProxy proxy =
+        new LinkProxy(
+            Path.of(arguments[0]), new TopologyFiles(Path.of(arguments[1]))::readTopology)) {
       proxy.controlLoop.terminationFuture().await();
     } catch (IOException e) {
       System.err.println("the link proxy cannot start: " + e);
@@ -72,21 +88,33 @@ public final class LinkProxy implements AutoCloseable {
   }
 
   private synchronized Map<String, LinkTraffic> reloadConfig() throws IOException {
-    Map<String, LinkTraffic> traffic = new LinkedHashMap<>();
-    LinkControl.readConfig(file)
+    config = LinkControl.readConfig(file);
+    config.links().values().forEach(entry -> allowedPorts.add(entry.listenPort()));
+    config
         .links()
         .forEach(
-            (name, entry) -> {
-              allowedPorts.add(entry.listenPort());
-              SimulatedLink link =
-                  links.computeIfAbsent(
-                      name,
-                      unused ->
-                          new SimulatedLink(linkLoops.next(), entry, HOST, HOST, allowedPorts));
-              link.setConditions(entry.conditions());
-              traffic.put(name, link.getTraffic());
-            });
-    return traffic;
+            (name, entry) ->
+                links.computeIfAbsent(
+                    name,
+                    unused ->
+                        new SimulatedLink(linkLoops.next(), entry, HOST, HOST, allowedPorts)));
+    applyConditions();
+    return new LinkedHashMap<>(Maps.transformValues(links, SimulatedLink::getTraffic));
+  }
+
+  private synchronized void refreshSubtreeCuts() {
+    if (config.hasCutOffice()) {
+      applyConditions();
+    }
+  }
+
+  private void applyConditions() {
+    Topology topology =
+        config.hasCutOffice() ? topologyReader.apply(config) : new Topology(List.of());
+    links.forEach(
+        (name, link) ->
+            link.setConditions(
+                config.getEntry(name).conditions(), config.getTargetConditions(name, topology)));
   }
 
   private static EventLoopGroup createEventLoops(int threadCount) {

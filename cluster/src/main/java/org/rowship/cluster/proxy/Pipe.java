@@ -100,8 +100,8 @@ final class Pipe extends ChannelInboundHandlerAdapter {
         && !direction.isCut()
         && (target.isWritable() || !target.isActive())) {
       Chunk chunk = chunks.element();
-      int size = Math.min(chunk.bytes().readableBytes(), direction.getMaxChunkSize());
-      long arrivalNanos = direction.getArrivalNanos(chunk.sentAtNanos(), size);
+      int size = Math.min(chunk.bytes().readableBytes(), direction.getLine().getMaxChunkSize());
+      long arrivalNanos = direction.getLine().getArrivalNanos(chunk.sentAtNanos(), size);
       long nowNanos = System.nanoTime();
       if (arrivalNanos > nowNanos) {
         timer =
@@ -109,11 +109,11 @@ final class Pipe extends ChannelInboundHandlerAdapter {
                 .eventLoop()
                 .schedule(this::rescheduleDelivery, arrivalNanos - nowNanos, TimeUnit.NANOSECONDS);
       } else {
-        direction.recordDelivery(arrivalNanos, nowNanos, size);
+        direction.getLine().recordDelivery(arrivalNanos, nowNanos, size);
         writeChunk(chunk.bytes(), size);
       }
     }
-    source.config().setAutoRead(bufferedByteCount < direction.getBufferLimit());
+    source.config().setAutoRead(bufferedByteCount < direction.getLine().getBufferLimit());
   }
 
   private void writeChunk(ByteBuf bytes, int size) {

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -20,14 +21,14 @@ public final class RemoteLink implements AutoCloseable {
     link =
         new SimulatedLink(
             loops.next(),
-            new ProxyConfig.Entry(listen.getPort(), 0, LinkConditions.HEALTHY),
+            new ProxyConfig.Entry(listen.getPort(), 0, null, LinkConditions.HEALTHY, Map.of()),
             listen.getHost(),
             parent.getHost(),
             Set.of(parent.getPort()));
   }
 
   public void setConditions(LinkConditions conditions) {
-    link.setConditions(conditions);
+    link.setConditions(conditions, Map.of());
   }
 
   public LinkTraffic getTraffic() {

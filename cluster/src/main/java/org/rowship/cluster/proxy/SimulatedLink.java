@@ -23,6 +23,7 @@ import io.netty.handler.codec.socksx.v5.Socks5InitialRequest;
 import io.netty.handler.codec.socksx.v5.Socks5InitialRequestDecoder;
 import io.netty.handler.codec.socksx.v5.Socks5ServerEncoder;
 import io.netty.util.ReferenceCountUtil;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -36,8 +37,13 @@ final class SimulatedLink {
   private final EventLoop loop;
   private final String allowedHost;
   private final Set<Integer> allowedPorts;
-  private final LinkDirection up = new LinkDirection();
-  private final LinkDirection down = new LinkDirection();
+  private final Line upLine = new Line();
+  private final Line downLine = new Line();
+  private final Map<Integer, Target> targetsByPort = new HashMap<>();
+  private LinkConditions conditions = LinkConditions.HEALTHY;
+  private Map<Integer, LinkConditions> conditionsByPort = Map.of();
+
+  private record Target(LinkDirection up, LinkDirection down) {}
 
   /** The clients that dialed during a cut, with their destination ports. */
   private final Map<Channel, Integer> waitingClients = new LinkedHashMap<>();
@@ -51,7 +57,7 @@ final class SimulatedLink {
     this.allowedHost = allowedHost;
     this.loop = loop;
     this.allowedPorts = allowedPorts;
-    setConditions(entry.conditions());
+    setConditions(entry.conditions(), Map.of());
     new ServerBootstrap()
         .group(loop)
         .channel(NioServerSocketChannel.class)
@@ -74,27 +80,52 @@ final class SimulatedLink {
         .syncUninterruptibly();
   }
 
-  void setConditions(LinkConditions conditions) {
+  /** {@code newConditionsByPort} adds cuts, or replaces the speed, for single targets. */
+  void setConditions(
+      LinkConditions newConditions, Map<Integer, LinkConditions> newConditionsByPort) {
     loop.submit(
             () -> {
-              up.setConditions(conditions.upCut(), conditions);
-              down.setConditions(conditions.downCut(), conditions);
+              conditions = newConditions;
+              conditionsByPort = newConditionsByPort;
+              upLine.setSpeed(conditions);
+              downLine.setSpeed(conditions);
+              targetsByPort.forEach(this::applyConditions);
               connectWaitingClients();
             })
         .syncUninterruptibly();
   }
 
   LinkTraffic getTraffic() {
-    return new LinkTraffic(up.getDeliveredByteCount(), down.getDeliveredByteCount());
+    return new LinkTraffic(upLine.getDeliveredByteCount(), downLine.getDeliveredByteCount());
+  }
+
+  private void applyConditions(int port, Target target) {
+    LinkConditions pair =
+        conditionsByPort.getOrDefault(port, LinkConditions.HEALTHY).addCuts(conditions);
+    target.up().setConditions(pair.upCut(), pair);
+    target.down().setConditions(pair.downCut(), pair);
+  }
+
+  private Target getTarget(int port) {
+    return targetsByPort.computeIfAbsent(
+        port,
+        unused -> {
+          Target target = new Target(new LinkDirection(upLine), new LinkDirection(downLine));
+          applyConditions(port, target);
+          return target;
+        });
   }
 
   /** A TCP handshake needs both directions. */
   private void connectWaitingClients() {
-    if (!up.isCut() && !down.isCut()) {
-      Map<Channel, Integer> clients = Map.copyOf(waitingClients);
-      waitingClients.clear();
-      clients.forEach(this::connectClient);
-    }
+    Map.copyOf(waitingClients)
+        .forEach(
+            (client, port) -> {
+              if (!getTarget(port).up().isCut() && !getTarget(port).down().isCut()) {
+                waitingClients.remove(client);
+                connectClient(client, port);
+              }
+            });
   }
 
   private void connectClient(Channel client, int port) {
@@ -115,7 +146,7 @@ final class SimulatedLink {
           }
           sendReply(client, Socks5CommandStatus.SUCCESS);
           client.pipeline().remove(Handshake.class);
-          Pipe.connectChannels(client, server, up, down);
+          Pipe.connectChannels(client, server, getTarget(port).up(), getTarget(port).down());
         });
   }
 

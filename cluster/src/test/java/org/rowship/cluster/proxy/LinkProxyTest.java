@@ -13,6 +13,7 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rowship.cluster.PortRange;
+import org.rowship.core.topology.Topology;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LinkProxyTest {
@@ -47,8 +49,8 @@ class LinkProxyTest {
     Path file = directory.resolve("links.json");
     control = new LinkControl(file);
     control.createFile(controlPort);
-    control.resetLink("depot", socksPort, listener.getLocalPort());
-    proxy = new LinkProxy(file);
+    control.resetLink("depot", socksPort, listener.getLocalPort(), file.getParent());
+    proxy = new LinkProxy(file, config -> new Topology(List.of()));
     child = dialPort(listener.getLocalPort(), 0);
     parent = listener.accept();
   }

@@ -1,0 +1,72 @@
+package org.rowship.cluster.proxy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.rowship.coordination.membership.MembershipFiles;
+import org.rowship.core.topology.FallbackRow;
+import org.rowship.core.topology.FallbackRules;
+import org.rowship.core.topology.Fallbacks;
+import org.rowship.core.topology.MembershipRules;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.platform.config.NetworkConfig;
+
+/** Reads the current tree and fallbacks from the offices' directories, also of stopped offices. */
+final class TopologyFiles {
+  private final Topology configured;
+
+  TopologyFiles(Path networkFile) throws IOException {
+    configured = NetworkConfig.read(networkFile).topology();
+  }
+
+  Topology readTopology(ProxyConfig config) {
+    List<FallbackRow> rows = new ArrayList<>();
+    List<Topology> headTrees = new ArrayList<>();
+    for (Office office : configured.offices()) {
+      Optional<MembershipFiles> files =
+          Optional.ofNullable(config.links().get(office.name()))
+              .map(ProxyConfig.Entry::directory)
+              .map(directory -> new MembershipFiles(Path.of(directory)));
+      // An office without the file dials the fallbacks that the network file implies.
+      rows.add(
+          files
+              .flatMap(MembershipFiles::readFallbackRow)
+              .map(TopologyFiles::withoutDefault)
+              .orElse(configured.fallbacks().getCurrentRow(office.id())));
+      // The head office has each change first, and a hub or a standby can be promoted.
+      if (configured.getDepth(office.id()) <= 1) {
+        files
+            .map(this::readTree)
+            .filter(tree -> tree.getParentId(office.id()) == Office.NONE)
+            .ifPresent(headTrees::add);
+      }
+    }
+    Topology topology =
+        headTrees.stream()
+            .max(
+                Comparator.comparingInt(
+                    tree -> tree.offices().size() - tree.getActiveOffices().size()))
+            .map(MembershipRules::repairTree)
+            .orElse(configured)
+            .withFallbacks(new Fallbacks(rows));
+    return topology.withFallbacks(
+        topology.fallbacks().addRows(FallbackRules.findDefaultChanges(topology)));
+  }
+
+  private static FallbackRow withoutDefault(FallbackRow row) {
+    return FallbackRow.ofList(row.officeId(), row.fallbackIds()).withStandby(row.isStandby());
+  }
+
+  private Topology readTree(MembershipFiles files) {
+    Map<Integer, Office> officesById = new LinkedHashMap<>();
+    configured.offices().forEach(office -> officesById.put(office.id(), office));
+    files.read().rows().forEach(row -> officesById.put(row.office().id(), row.office()));
+    return new Topology(List.copyOf(officesById.values()));
+  }
+}
