@@ -2,7 +2,7 @@ package org.rowship.core.topology;
 
 /** What a connection may become. */
 public sealed interface Admission {
-  /** A link between a parent and its active child. */
+  /** A link between an active office and its parent or one of its fallbacks. */
   record Member() implements Admission {}
 
   /** A link on which the retired office {@code child} only hands over its edits. */
@@ -35,7 +35,7 @@ public sealed interface Admission {
       return new LateEdits(child);
     } else if (child.retired() || parent.retired()) {
       return new Refused(CloseReason.ofRetirement(child.retired() ? child : parent));
-    } else if (child.parentId() != parentId) {
+    } else if (!tree.getCandidateIds(childId).contains(parentId)) {
       return new Refused(
           CloseReason.ofWrongParent(child, parent, tree.findOffice(child.parentId())));
     }

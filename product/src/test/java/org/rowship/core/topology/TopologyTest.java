@@ -62,6 +62,17 @@ class TopologyTest {
   }
 
   @Test
+  void admitsOnlyCurrentCandidatePairsInTheirDirection() {
+    Topology topology =
+        createTopology(
+            FallbackRow.ofList(2, List.of(6)), FallbackRow.ofList(2, List.of(3)).withRevision(1));
+
+    assertThat(Admission.decideByTree(topology, 2, 3, true)).isInstanceOf(Admission.Member.class);
+    assertThat(Admission.decideByTree(topology, 3, 2, true)).isInstanceOf(Admission.Refused.class);
+    assertThat(Admission.decideByTree(topology, 2, 6, true)).isInstanceOf(Admission.Refused.class);
+  }
+
+  @Test
   void ranksHeadOfficeThenStandbysThenByDepthAndId() {
     Topology topology = createTopology(FallbackRow.ofDefault(6).withStandby(true));
 
