@@ -481,11 +481,11 @@ public final class TestCluster
 
   @Override
   public void close() throws IOException {
-    if (unreleasedFeatures != null) {
-      System.clearProperty(UnreleasedFeature.SETTING_NAME);
-    }
     if (cleanup != null) {
       cleanup.runNow();
+    }
+    if (unreleasedFeatures != null) {
+      System.clearProperty(UnreleasedFeature.SETTING_NAME);
     }
   }
 
