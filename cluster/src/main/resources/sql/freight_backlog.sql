@@ -5,8 +5,8 @@ DECLARE
   t bigint := total * ${share_index} / ${share_count};
 BEGIN
   WHILE t < total * (${share_index} + 1) / ${share_count} LOOP
-    UPDATE shipment SET status = '${status}', price = random() * 3000, updated_at = clock_timestamp(),
-      revision = revision + 1 ${assignments}
+    ${extra_changes}
+    UPDATE shipment SET status = '${status}', updated_at = clock_timestamp(), revision = revision + 1 ${assignments}
     WHERE id = ANY (ARRAY(SELECT get_shipment_key(${updated_number}) FROM generate_series(
       ${first_update} + t * ${update_count} / total, ${first_update} + (t + 1) * ${update_count} / total - 1) i));
     IF ${delete_count} > 0 THEN

@@ -20,4 +20,5 @@ BEGIN
   EXECUTE scripts.create_indexes;
 END $$;
 
+${extra_seed}
 ANALYZE customer, rate, shipment;

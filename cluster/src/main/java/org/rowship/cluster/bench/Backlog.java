@@ -71,6 +71,7 @@ record Backlog(ScenarioOptions options, ShipmentNumbers numbers) {
 
   private void writeShare(Share share) throws SQLException {
     Map<String, Object> variables = new HashMap<>(share.variables());
+    variables.put("office_id", share.office().id());
     variables.put("share_index", share.index());
     variables.put("share_count", share.count());
     variables.put("transaction_rows", options.transactionRowCount());
@@ -82,7 +83,7 @@ record Backlog(ScenarioOptions options, ShipmentNumbers numbers) {
       Sql.execute(
           connection,
           "SET synchronous_commit = off; SET enable_seqscan = off; SET jit = off; SET plan_cache_mode = force_generic_plan");
-      Sql.execute(connection, options.workload().renderScript("freight_backlog.sql", variables));
+      Sql.execute(connection, options.workload().renderBacklog(variables));
     }
   }
 }

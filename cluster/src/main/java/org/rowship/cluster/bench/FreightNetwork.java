@@ -16,8 +16,6 @@ import org.rowship.platform.config.TableConfig;
 /** The offices and the seeded rows of a {@link Scenario}. */
 public final class FreightNetwork {
   static final int RATE_COUNT = 1600;
-  static final List<String> TABLE_NAMES =
-      List.of("shipment", "customer", "rate", "parcel", "probe", "marker");
 
   private final ScenarioOptions options;
   private final List<Office> hubs = new ArrayList<>();
@@ -58,7 +56,7 @@ public final class FreightNetwork {
     Set<String> protectedNames =
         options.workload() == Workload.PROTECTED ? Set.of("rate", "shipment") : Set.of("rate");
     List<TableConfig> tables =
-        TABLE_NAMES.stream()
+        options.workload().getTableNames().stream()
             .map(name -> new TableConfig(name, protectedNames.contains(name), null))
             .toList();
     Path config = directory.resolve("network.yaml");

@@ -115,7 +115,8 @@ public final class NativeComparison {
       throws IOException, SQLException, InterruptedException {
     String seed = new FreightNetwork(options).renderSeed();
     publisher.executeAsAdmin(
-        "CREATE PUBLICATION native FOR TABLE shipment, customer, rate, marker");
+        "CREATE PUBLICATION native FOR TABLE "
+            + String.join(", ", options.workload().getTableNames()));
     subscriber.executeAsAdmin(
         "CREATE SUBSCRIPTION native CONNECTION %s PUBLICATION native WITH (binary, copy_data = false, create_slot = false, enabled = false)"
             .formatted(Sql.quoteLiteral(publisher.url())));

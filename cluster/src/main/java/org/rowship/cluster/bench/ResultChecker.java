@@ -18,14 +18,19 @@ import org.rowship.platform.database.Sql;
 final class ResultChecker {
   private ResultChecker() {}
 
-  static long countConflicts(Connection connection) throws SQLException {
-    return Sql.queryLong(connection, "SELECT count(*) FROM rowship.conflict");
+  /** A workload that updates a row twice can also log the first update as a superseded loser. */
+  static long countConflicts(Connection connection, Workload workload) throws SQLException {
+    return Sql.queryLong(
+        connection,
+        "SELECT count(*) FROM rowship.conflict WHERE state <> 'superseded' OR ?",
+        workload != Workload.REALISTIC);
   }
 
   /** Returns a description of each difference from the expected result. */
-  static List<String> findProblems(Deployment deployment, Totals expected, long conflictCount)
+  static List<String> findProblems(
+      Deployment deployment, Workload workload, Totals expected, long conflictCount)
       throws IOException {
-    List<String> tables = FreightNetwork.TABLE_NAMES;
+    List<String> tables = workload.getTableNames();
     Queue<String> problems = new ConcurrentLinkedQueue<>();
     Map<String, Map<String, String>> digests = new ConcurrentHashMap<>();
     Parallel.forEach(
@@ -40,7 +45,7 @@ final class ResultChecker {
               problems.add(
                   "%s has %s, but the saved edits give %s".formatted(name, totals, expected));
             }
-            long actualCount = countConflicts(connection);
+            long actualCount = countConflicts(connection, workload);
             if (actualCount != conflictCount) {
               problems.add(
                   "%s has %d conflicts, expected %d".formatted(name, actualCount, conflictCount));

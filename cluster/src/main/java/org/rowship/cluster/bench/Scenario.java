@@ -80,7 +80,7 @@ public final class Scenario {
     long conflictCount = options.computeConflictCount();
     try (Connection connection = deployment.getHead().connect()) {
       saved = Totals.query(connection);
-      conflictCount += ResultChecker.countConflicts(connection);
+      conflictCount += ResultChecker.countConflicts(connection, options.workload());
     }
     ScenarioResult.Phase before = startLiveTraffic(tasks);
 
@@ -132,7 +132,7 @@ public final class Scenario {
         getPeakRssBytes(true),
         getPeakRssBytes(false),
         saved,
-        ResultChecker.findProblems(deployment, saved, conflictCount));
+        ResultChecker.findProblems(deployment, options.workload(), saved, conflictCount));
   }
 
   private void prepareOffices(TaskGroup tasks)
@@ -227,8 +227,8 @@ public final class Scenario {
     long upByteCount = end.depotTraffic().upByteCount() - heal.depotTraffic().upByteCount();
     long downByteCount = end.depotTraffic().downByteCount() - heal.depotTraffic().downByteCount();
     return new ScenarioResult.WireCost(
-        (double) upByteCount / Math.max(1, options.backlogRowCount() + depotEditCount),
-        (double) downByteCount / Math.max(1, options.missedRowCount() + otherEditCount));
+        (double) upByteCount / Math.max(1, options.countBacklogChanges() + depotEditCount),
+        (double) downByteCount / Math.max(1, options.countMissedChanges() + otherEditCount));
   }
 
   private long getPeakRssBytes(boolean ofDepots) throws SQLException {

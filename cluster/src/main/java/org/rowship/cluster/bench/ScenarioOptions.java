@@ -118,6 +118,14 @@ public record ScenarioOptions(
     return backlogRowCount - 2 * computeDeleteCount();
   }
 
+  long countBacklogChanges() {
+    return workload.countChanges(backlogRowCount, computeUpdateCount(), transactionRowCount);
+  }
+
+  long countMissedChanges() {
+    return workload.countChanges(missedRowCount, missedRowCount, transactionRowCount);
+  }
+
   /** Returns how many distinct shipments the two backlogs update. */
   int computeUpdatedRowCount() {
     return computeUpdateCount() + missedRowCount - computeConflictCount();

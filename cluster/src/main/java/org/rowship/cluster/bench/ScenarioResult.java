@@ -95,8 +95,8 @@ public record ScenarioResult(
         %sResult            %s
         """,
         catchUpSeconds,
-        options.backlogRowCount(),
-        options.missedRowCount(),
+        options.countBacklogChanges(),
+        options.countMissedChanges(),
         options.computeConflictCount(),
         probePath,
         before.formatText(),

@@ -1,8 +1,12 @@
 package org.rowship.cluster.bench;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.rowship.platform.database.SqlTemplate;
@@ -42,7 +46,14 @@ public enum Workload {
   HOT_ROW_AUDIT(createAuditTrigger("shipment") + createAuditTrigger("rate")),
   UUID_KEY(""),
   /** The rows need edit tokens. */
-  PROTECTED("");
+  PROTECTED(""),
+
+  /**
+   * Shipments of about 500 bytes with jsonb and foreign keys. Each is updated twice, mostly in a
+   * few short columns, and scanned twice. Each transaction also updates two of its office's busy
+   * rows.
+   */
+  REALISTIC(SqlTemplate.render("realistic_schema.sql", Map.of()));
 
   private final String extraSchema;
 
@@ -69,6 +80,35 @@ public enum Workload {
     return hasShortRows() ? 0 : changeCount / 5;
   }
 
+  List<String> getTableNames() {
+    List<String> names =
+        Lists.newArrayList("shipment", "customer", "rate", "parcel", "probe", "marker");
+    if (this == REALISTIC) {
+      names.addAll(List.of("vehicle", "depot_summary", "scan"));
+    }
+    return names;
+  }
+
+  /**
+   * Returns the changes of all tables in a backlog that changes {@code shipmentCount} shipments.
+   */
+  long countChanges(int shipmentCount, int updateCount, int transactionRowCount) {
+    return this == REALISTIC
+        ? shipmentCount
+            + 3L * updateCount
+            + 2L * IntMath.divide(shipmentCount, transactionRowCount, RoundingMode.CEILING)
+        : shipmentCount;
+  }
+
+  /** Returns the script of one connection's share of a backlog. */
+  String renderBacklog(Map<String, ?> shareVariables) {
+    Map<String, Object> variables = new HashMap<>(shareVariables);
+    variables.put(
+        "extra_changes",
+        this == REALISTIC ? SqlTemplate.render("realistic_changes.sql", variables) : "");
+    return renderScript("freight_backlog.sql", variables);
+  }
+
   /** Returns the script {@code name} with this workload's variables and {@code extraVariables}. */
   String renderScript(String name, Map<String, ?> extraVariables) {
     Map<String, Object> variables = new HashMap<>(extraVariables);
@@ -81,10 +121,18 @@ public enum Workload {
             ? ""
             : "CREATE INDEX ON shipment (destination_depot, status);\n" + extraSchema);
     variables.put(
-        "note", hasShortRows() ? "'dock ' || n % 97" : createRandomText(this == WIDE ? 28 : 4));
+        "extra_seed", this == REALISTIC ? SqlTemplate.render("realistic_seed.sql", Map.of()) : "");
+    variables.put(
+        "note",
+        hasShortRows() || this == REALISTIC
+            ? "'dock ' || n % 97"
+            : createRandomText(this == WIDE ? 28 : 4));
     variables.put(
         "assignments",
-        (this == LIGHT ? "" : ", destination_depot = (destination_depot + 1) % 40")
+        (this == REALISTIC ? "" : ", price = random() * 3000")
+            + (this == LIGHT || this == REALISTIC
+                ? ""
+                : ", destination_depot = (destination_depot + 1) % 40")
             + (this == WIDE ? ", note = " + variables.get("note") : ""));
     variables.put("has_hot_row", hasHotRow());
     variables.put("updates_customer", this == TWO_AUDITS);

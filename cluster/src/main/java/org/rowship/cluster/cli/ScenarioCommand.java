@@ -107,7 +107,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
       defaultValue = "heavy",
       description =
           "heavy: rows of 280 bytes with three indexes, and a backlog of inserts, deletes and updates of an indexed column."
-              + " light: narrower rows, and updates of unindexed columns. narrow: such rows, and updates of a third index. Or heavy with: wide, unique, foreign-key, partitions, audit. Default: ${DEFAULT-VALUE}.")
+              + " light: narrower rows, and updates of unindexed columns. narrow: such rows, and updates of a third index. Or heavy with: wide, unique, foreign-key, partitions, audit."
+              + " realistic: several tables with foreign keys and jsonb, repeated updates and busy rows; use it with --transaction-rows 2. Default: ${DEFAULT-VALUE}.")
   private Workload workload;
 
   @Option(

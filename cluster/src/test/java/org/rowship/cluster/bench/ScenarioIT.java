@@ -55,12 +55,13 @@ class ScenarioIT {
     Totals saved = Json.MAPPER.treeToValue(result.get("saved_totals"), Totals.class);
     // Ten shipments, and the parcel that the demo merges.
     int conflictCount = 11;
-    assertThat(ResultChecker.findProblems(deployment, saved, conflictCount)).isEmpty();
-    assertThat(ResultChecker.findProblems(deployment, saved, conflictCount + 1))
+    assertThat(ResultChecker.findProblems(deployment, Workload.HEAVY, saved, conflictCount))
+        .isEmpty();
+    assertThat(ResultChecker.findProblems(deployment, Workload.HEAVY, saved, conflictCount + 1))
         .contains("head has 11 conflicts, expected 12");
     assertThat(
             ResultChecker.findProblems(
-                deployment, saved.add(new Totals(0, 1, 0, 0)), conflictCount))
+                deployment, Workload.HEAVY, saved.add(new Totals(0, 1, 0, 0)), conflictCount))
         .hasSize(5)
         .allMatch(problem -> problem.contains("but the saved edits give"));
     try (Connection connection = cluster.getOffice("hub-2").connectAsAdmin()) {
@@ -68,8 +69,30 @@ class ScenarioIT {
           connection,
           "SET session_replication_role = replica; UPDATE shipment SET note = 'x' WHERE id = (SELECT min(id) FROM shipment)");
     }
-    assertThat(ResultChecker.findProblems(deployment, saved, conflictCount))
+    assertThat(ResultChecker.findProblems(deployment, Workload.HEAVY, saved, conflictCount))
         .containsExactly("hub-2 differs from head in table shipment");
+  }
+
+  @Test
+  void realisticWorkloadMakesTheChangesThatItCounts() throws Exception {
+    String[] arguments =
+        buildArguments(
+            "bench",
+            2,
+            "--workload=realistic",
+            "--backlog-rows=1000",
+            "--missed-rows=100",
+            "--conflict-share=0.01",
+            "--transaction-rows=2",
+            "--keep");
+    assertThat(CommandResult.runRowship(arguments).assertSuccess().stdout())
+        .contains("3,800 backlog rows, 500 missed rows and 10 conflicts");
+
+    try (Connection connection = LocalCluster.open(directory).getHead().connect()) {
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM scan")).isEqualTo(2 * (600 + 100));
+      assertThat(Sql.queryLong(connection, "SELECT sum(transaction_count) FROM depot_summary"))
+          .isEqualTo(500 + 50);
+    }
   }
 
   @Test
