@@ -1,6 +1,7 @@
 package org.rowship.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import org.rowship.cluster.proxy.LinkControl;
 import org.rowship.cluster.proxy.LinkProxy;
 import org.rowship.cluster.proxy.LinkTraffic;
 import org.rowship.operations.convergence.Convergence;
+import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
 import org.slf4j.Logger;
@@ -123,8 +125,16 @@ public final class LocalCluster {
     return office;
   }
 
+  /** {@code rowship office promote} names the new head office in the URL file. */
   public LocalOffice getHead() {
-    return getOffice(network.topology().getHead().name());
+    try {
+      return getOffice(
+          Files.exists(layout.getUrlFile())
+              ? Json.MAPPER.readTree(layout.getUrlFile().toFile()).path("head").asText()
+              : network.topology().getHead().name());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Refuses files that differ from those that the cluster was created with. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.promotion.HeadOfficeChange;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.SqlStates;
@@ -48,6 +49,10 @@ public final class Agent {
         throw fatal;
       } else if (isFirstSession && isUpgraded && DatabaseClaim.isRefusal(failure)) {
         throw new FatalAgentException(String.valueOf(failure.getMessage()));
+      }
+      if (failure instanceof HeadOfficeChange) {
+        LOG.info("replication restarts: {}", failure.getMessage());
+        continue;
       }
       // A database that is down is polled often. Any other cause that repeats is unlikely to pass.
       boolean isRepeated =

@@ -14,11 +14,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.coordination.recovery.PromotionGuard;
 import org.rowship.coordination.recovery.RpcSampleClient;
 import org.rowship.core.route.Route;
 import org.rowship.core.route.RouteStatus;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.topology.CloseReason;
+import org.rowship.core.topology.Promotions;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
@@ -58,6 +60,7 @@ final class Engine implements Replication {
   private final ApplyWiring apply;
   final SnapshotWiring snapshots;
   final HistoryGuard historyGuard;
+  final PromotionGuard promotionGuard;
   final RpcSampleClient sampleClient = new RpcSampleClient();
   private final TokenWiring tokens;
   private final SegmentWriter segmentWriter;
@@ -81,6 +84,7 @@ final class Engine implements Replication {
         new SegmentWriter(
             office.officeId, office.log, office.writer, office.pool, unlogged, apply.constraints);
     historyGuard = EntropyWiring.createHistoryGuard(office, this, sampleClient);
+    promotionGuard = new PromotionGuard(historyGuard, this, office.pool, office.claimConnection);
     local =
         new LocalOffice(
             office.origin,
@@ -93,7 +97,7 @@ final class Engine implements Replication {
             unlogged::recordHello,
             snapshots.sender,
             snapshots.receiver,
-            historyGuard,
+            promotionGuard,
             Ticker.systemTicker());
     peers = new Peers(local, office.routes, this::startLateEditSession, tasks);
 
@@ -261,6 +265,11 @@ final class Engine implements Replication {
   @Override
   public RouteStatus getRouteStatus() {
     return office.routes.getStatus();
+  }
+
+  @Override
+  public Promotions getPromotions() {
+    return office.topology.getPromotions();
   }
 
   @Override

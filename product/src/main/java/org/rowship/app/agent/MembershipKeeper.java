@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.FallbackTable;
 import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.coordination.promotion.PromotionFile;
 import org.rowship.coordination.recovery.LocationGuard;
+import org.rowship.coordination.recovery.PromotionGuard;
 import org.rowship.core.topology.FallbackRow;
 import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Fallbacks;
@@ -32,6 +34,7 @@ import org.rowship.storage.log.Marks;
 /** Connects an office's {@link MembershipState} with its database, its files and the clock. */
 final class MembershipKeeper {
   final MembershipState state;
+  final PromotionFile promotionFile;
 
   private final OfficeDirectory directory;
   private final MembershipFiles files;
@@ -56,6 +59,8 @@ final class MembershipKeeper {
             directory.getOfficeId(),
             directory.getNetwork().topology(),
             files.read().forDatabase(applied.hasRows()));
+    promotionFile = new PromotionFile(directory.getPath(), state);
+    state.recordPromotions(PromotionGuard.readCheckedPromotions(connection));
     ownKey = readOwnKey();
     savedFallbackRow = files.readFallbackRow().orElse(null);
     readRows(connection);
@@ -100,6 +105,7 @@ final class MembershipKeeper {
         peerId -> marks.get(peerId).versionVector());
     files.write(state.getSaved());
     readFallbacks(connection);
+    promotionFile.tryStore();
     if (state.findNewerKey(ownKey) != null) {
       // `rowship join --keep-database` replaces the key beside a running agent.
       ownKey = readOwnKey();

@@ -92,7 +92,9 @@ final class Operations implements AutoCloseable {
             () ->
                 ImmutableList.copyOf(
                     Iterables.concat(
-                        serverCheck.getFaults(), office.membership.getWaitObstacles())),
+                        serverCheck.getFaults(),
+                        office.membership.getWaitObstacles(),
+                        session.describePromotion())),
             tokens::isRetired);
     Merger merger = ConflictWiring.startMerger(office, replication);
     status.start(pool, office.directory.getTlsDirectory(), merger::getFailures, tasks);

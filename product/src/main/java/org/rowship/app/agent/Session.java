@@ -1,7 +1,9 @@
 package org.rowship.app.agent;
 
+import java.util.List;
 import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.migration.MigrationService;
+import org.rowship.coordination.promotion.PromotionService;
 import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.core.token.ContinuityProof;
@@ -19,6 +21,7 @@ final class Session {
   private final Rpc rpc;
 
   private final TokenService tokens;
+  private final PromotionService promotion;
 
   Session(OfficeDirectory directory, AdminServer admin, ContinuityProof continuity, TaskGroup tasks)
       throws Exception {
@@ -28,6 +31,7 @@ final class Session {
     tokens = engine.getTokenWiring().start(engine, rpc, admin, continuity);
     engine.setCloneHandler(EntropyWiring.startCloneGuard(office, rpc));
     engine.startReceipts(rpc);
+    promotion = PromotionWiring.start(engine, rpc, admin, tokens);
     SetupWiring.startEnrolment(office, engine, rpc, admin);
     ConflictWiring.startSetAside(office, engine, rpc, admin);
     EntropyWiring.start(office, engine, rpc, admin);
@@ -39,6 +43,10 @@ final class Session {
 
   void startLateEdits(LateEditSession.LossProbe lossProbe) {
     engine.setLossProbe(lossProbe);
+  }
+
+  List<String> describePromotion() {
+    return promotion.describeProblems();
   }
 
   BaseGate getBaseGate() {

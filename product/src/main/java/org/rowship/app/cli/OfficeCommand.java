@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       MoveCommand.class,
       FallbackCommand.class,
       RetireCommand.class,
+      PromoteCommand.class,
       AdoptCommand.class,
       RecoverCommand.class,
       VouchCommand.class,

@@ -1,5 +1,6 @@
 package org.rowship.app.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
+import org.rowship.platform.config.PrivateFiles;
 import org.rowship.storage.catalog.StoredFormat;
 import picocli.CommandLine.Option;
 
@@ -57,6 +59,17 @@ public final class OfficeOptions {
               .formatted(officeName, directory, office.getSettings().name()));
     }
     return office;
+  }
+
+  /** Makes {@code office} the default of its local cluster's commands, if it is in one. */
+  static void recordClusterHead(OfficeDirectory office) throws IOException {
+    Path cluster = office.getSettings().clusterDirectory();
+    if (cluster != null) {
+      Path file = cluster.resolve("cluster.json");
+      ObjectNode content = (ObjectNode) Json.MAPPER.readTree(file.toFile());
+      PrivateFiles.writeText(
+          file, content.put("head", office.getSettings().name()).toPrettyString() + "\n");
+    }
   }
 
   /** Connects to the office's database, which must have this release's format. */

@@ -53,8 +53,7 @@ final class Registrar {
   /** Returns an invitation for {@code office}, which cancels its previous one. */
   synchronized Invitation createInvitation(Office office, String parentAddress, Duration lifetime)
       throws IOException, GeneralSecurityException {
-    OfficeCredentials credentials =
-        CertificateAuthority.open(authorityDirectory).issueInvitationCredentials();
+    OfficeCredentials credentials = openAuthority().issueInvitationCredentials();
     Instant expiresAt = clock.instant().plus(lifetime).truncatedTo(ChronoUnit.SECONDS);
     writeInvitation(
         office.id(),
@@ -88,7 +87,7 @@ final class Registrar {
       throw createRefusal(office, "expired at " + stored.expiresAt());
     }
     X509Certificate certificate =
-        CertificateAuthority.open(authorityDirectory)
+        openAuthority()
             .certifyKey(
                 office.id(),
                 Certificates.parsePublicKey(publicKey),
@@ -103,7 +102,7 @@ final class Registrar {
   /** Certifies the same office and key again, so the result is useless without that key. */
   X509Certificate renewCertificate(X509Certificate current)
       throws IOException, GeneralSecurityException {
-    CertificateAuthority authority = CertificateAuthority.open(authorityDirectory);
+    CertificateAuthority authority = openAuthority();
     current.verify(authority.getCertificate().getPublicKey());
     int officeId = Certificates.getOfficeId(current);
     checkActive(topology.get().findOffice(officeId), "office " + officeId);
@@ -112,6 +111,15 @@ final class Registrar {
         current.getPublicKey(),
         Certificates.getOfficeKey(current).generation(),
         clock.instant());
+  }
+
+  private CertificateAuthority openAuthority() throws IOException {
+    if (!CertificateAuthority.existsIn(authorityDirectory)) {
+      throw new IOException(
+          "the head office lacks the certificate authority; "
+              + AuthorityInstaller.describeRemedy(authorityDirectory));
+    }
+    return CertificateAuthority.open(authorityDirectory);
   }
 
   static Office checkActive(@Nullable Office office, String description) {

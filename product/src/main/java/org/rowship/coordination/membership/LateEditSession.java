@@ -319,6 +319,13 @@ public final class LateEditSession implements LinkListener {
       throw new LinkException(
           "a late edit is for table ID " + tableId + ", whose migration has not run here yet");
     }
+    if (table != null
+        && !table.isInternal()
+        && !change.isLink()
+        && !catalog.knowsSchemaVersion(change)) {
+      throw new LinkException(
+          "a late edit of " + table.name() + " follows a migration that has not run here");
+    }
     return table == null || !table.isInternal();
   }
 

@@ -51,6 +51,7 @@ public final class MembershipEditor {
       throw new IllegalArgumentException(
           "run this command at the head office, " + topology.getHead().name());
     }
+    OfficeTable.checkNotReplaced(connection);
   }
 
   public Move moveOffice(String officeName, String parentName) throws SQLException {
@@ -64,7 +65,7 @@ public final class MembershipEditor {
         office.id(),
         parent.id());
     if (office.parentId() != parent.id()) {
-      recordMove(office.id(), office.parentId(), parent.id());
+      OfficeTable.insertMove(connection, office.id(), office.parentId(), parent.id());
     }
     endTransaction();
     return new Move(officeName, topology.getName(office.parentId()), parentName, isDryRun);
@@ -90,7 +91,7 @@ public final class MembershipEditor {
         acceptsLateEdits,
         office.id());
     if (!office.retired()) {
-      recordMove(office.id(), office.parentId(), Office.NONE);
+      OfficeTable.insertMove(connection, office.id(), office.parentId(), Office.NONE);
     }
     // An acceptance deletes only the refusals that it knows, and each refusal is a new row.
     Sql.update(
@@ -98,7 +99,7 @@ public final class MembershipEditor {
         "DELETE FROM rowship.office_move WHERE office_id = ? AND " + OfficeTable.IS_REFUSAL,
         office.id());
     if (!acceptsLateEdits) {
-      recordMove(office.id(), Office.NONE, Office.NONE);
+      OfficeTable.insertMove(connection, office.id(), Office.NONE, Office.NONE);
     }
     endTransaction();
     return new Retirement(officeName, tokenCount, acceptsLateEdits, isDryRun);
@@ -152,16 +153,6 @@ public final class MembershipEditor {
         row.isDefault(),
         row.isStandby(),
         isDryRun);
-  }
-
-  private void recordMove(int officeId, int oldParentId, int newParentId) throws SQLException {
-    Sql.update(
-        connection,
-        "INSERT INTO rowship.office_move (id, office_id, old_parent_id, new_parent_id)"
-            + " VALUES (rowship.next_key(), ?, ?, ?)",
-        officeId,
-        oldParentId,
-        newParentId);
   }
 
   private Office getOffice(String name) {

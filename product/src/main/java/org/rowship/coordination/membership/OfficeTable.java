@@ -77,6 +77,25 @@ public final class OfficeTable {
         row.getInt(1), row.getString(2), row.getInt(3), row.getString(4), row.getBoolean(5));
   }
 
+  /** A former head office gets no changes, so its rows still name it as the head office. */
+  public static void checkNotReplaced(Connection connection) throws SQLException {
+    if (Sql.queryBoolean(connection, "SELECT rowship.is_retired()")) {
+      throw new IllegalArgumentException(
+          "a promotion has retired this office; run this command at the new head office");
+    }
+  }
+
+  public static void insertMove(
+      Connection connection, int officeId, int oldParentId, int newParentId) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.office_move (id, office_id, old_parent_id, new_parent_id)"
+            + " VALUES (rowship.next_key(), ?, ?, ?)",
+        officeId,
+        oldParentId,
+        newParentId);
+  }
+
   public static List<OfficeMove> readMoves(Connection connection) throws SQLException {
     return Sql.query(
         connection,

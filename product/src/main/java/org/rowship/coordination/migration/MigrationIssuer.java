@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ApplicationSettings;
@@ -183,6 +184,7 @@ public final class MigrationIssuer {
       throw new IllegalArgumentException(
           "only the head office changes the schema; run this command at " + head);
     }
+    OfficeTable.checkNotReplaced(connection);
   }
 
   /**

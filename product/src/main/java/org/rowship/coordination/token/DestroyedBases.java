@@ -42,6 +42,9 @@ final class DestroyedBases {
         for (Office office : replication.getTopology().getActiveOffices()) {
           if (surviving.containsAll(missing)) {
             return;
+          } else if (replication.getPromotions().findFence(office.id()) != null) {
+            // The promotion that has fenced it can be waiting for the transfer.
+            continue;
           }
           RecoveryReport report =
               context

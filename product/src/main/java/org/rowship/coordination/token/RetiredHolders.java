@@ -1,6 +1,7 @@
 package org.rowship.coordination.token;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TokenSql;
 
 /** Returns all tokens of retired offices to the manager, without waiting for a request. */
 final class RetiredHolders {
@@ -51,12 +53,26 @@ final class RetiredHolders {
     try (TokenStore store = new TokenStore(context, failures)) {
       boolean isFinished = true;
       for (Table table : context.getCatalog().getTables()) {
-        isFinished &= !TableTokens.hasTokens(table) || returnTokens(store, table, retiredIds);
+        Set<Integer> holderIds =
+            table.id() == TokenSql.TABLE_TOKEN_ID ? retiredIds : excludeFormerHeads(retiredIds);
+        isFinished &=
+            !TableTokens.hasTokens(table)
+                || holderIds.isEmpty()
+                || returnTokens(store, table, holderIds);
       }
       if (isFinished) {
         finishedIds.addAll(retiredIds);
       }
     }
+  }
+
+  /**
+   * A former head office holds each row that no office has requested. Its tokens are revoked on
+   * request, because every grant would wait behind the changes of whole tables.
+   */
+  private Set<Integer> excludeFormerHeads(Set<Integer> retiredIds) {
+    return Set.copyOf(
+        Sets.difference(retiredIds, context.replication().getPromotions().getFormerHeadIds()));
   }
 
   /** A hub can deliver a retired office's rows after the scan. */

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.rowship.core.token.OwnChangeReport;
+import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.TokenNode;
 import org.rowship.core.token.WaitQueue;
 import org.rowship.platform.admin.AdminServer;
@@ -39,6 +40,10 @@ public final class TokenService {
   /** Returns the offices that the tokens here wait for, or none if no table is protected. */
   public List<Integer> getSuspendingIds() {
     return hasProtectedTables(context.getCatalog()) ? suspension.getPendingIds() : List.of();
+  }
+
+  public RecoveryReport createRecoveryReport() {
+    return suspension.createReport();
   }
 
   public boolean isRetired() {

@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param office the office that {@code kind} describes
  * @param priority of the connected agent, for {@link Kind#CLONE}
  * @param key the one that has replaced the peer's, for {@link Kind#REPLACED_KEY}
+ * @param promotions those that the sender knows, since a refused office gets no {@link Revocations}
  */
 public record CloseReason(
-    Kind kind, String text, @Nullable Office office, long priority, @Nullable OfficeKey key) {
+    Kind kind,
+    String text,
+    @Nullable Office office,
+    long priority,
+    @Nullable OfficeKey key,
+    @Nullable Promotions promotions) {
   /** It is sent by name. A peer reads a name that it does not know as {@link #OTHER}. */
   public enum Kind {
     /** No decision depends on the reason. */
@@ -35,7 +41,7 @@ public record CloseReason(
   }
 
   public CloseReason(Kind kind, String text, @Nullable Office office, long priority) {
-    this(kind, text, office, priority, null);
+    this(kind, text, office, priority, null, null);
   }
 
   static CloseReason ofReplacedKey(String officeName, OfficeKey key) {
@@ -44,7 +50,8 @@ public record CloseReason(
         officeName + " has joined again with another key, so its earlier server is refused",
         null,
         0,
-        key);
+        key,
+        null);
   }
 
   public static CloseReason ofText(String text) {
@@ -91,6 +98,12 @@ public record CloseReason(
   }
 
   public CloseReason withText(String newText) {
-    return new CloseReason(kind, newText, office, priority, key);
+    return new CloseReason(kind, newText, office, priority, key, promotions);
+  }
+
+  public CloseReason withPromotions(Promotions known) {
+    return known.attempts().isEmpty()
+        ? this
+        : new CloseReason(kind, text, office, priority, key, known);
   }
 }

@@ -52,6 +52,15 @@ public final class MembershipState implements Supplier<Topology> {
     return tree.getTopology();
   }
 
+  public Promotions getPromotions() {
+    return tree.getPromotions();
+  }
+
+  /** Merges {@code promotions} into the known ones. */
+  public synchronized void recordPromotions(Promotions promotions) {
+    tree.recordPromotions(promotions);
+  }
+
   public synchronized Saved getSaved() {
     return new Saved(tree.getSavedRows(), List.copyOf(keysById.values()), confirmation.getState());
   }
@@ -122,6 +131,13 @@ public final class MembershipState implements Supplier<Topology> {
     if (newerKey != null) {
       return new Admission.Refused(CloseReason.ofReplacedKey(get().getName(peerId), newerKey));
     }
+    Promotion fence = getPromotions().findFence(peerId);
+    if (fence != null) {
+      return new Admission.Refused(
+          CloseReason.ofText(
+              "the promotion of %s has fenced %s"
+                  .formatted(fence.office().name(), get().getName(peerId))));
+    }
     // Only the parent decides on late edits, because a retired office learns of no later choice.
     Admission admission =
         isDialed
@@ -142,7 +158,8 @@ public final class MembershipState implements Supplier<Topology> {
   public synchronized Revocations getRevocations() {
     return new Revocations(
         List.copyOf(keysById.values()),
-        tree.getSavedRows().stream().filter(row -> row.office().retired()).toList());
+        tree.getSavedRows().stream().filter(row -> row.office().retired()).toList(),
+        getPromotions());
   }
 
   /**
@@ -154,6 +171,7 @@ public final class MembershipState implements Supplier<Topology> {
       return;
     }
     recordKeys(revocations.keys());
+    recordPromotions(revocations.promotions());
     if (confirmation.getState() != State.CONFIRMED) {
       tree.importRows(revocations.retirements());
       confirmation.recordNeighbor(peer.officeId());
@@ -161,11 +179,15 @@ public final class MembershipState implements Supplier<Topology> {
     }
   }
 
-  /** Takes the key that {@code peer} has named as it refused this office. */
+  /** Takes the key and the promotions that {@code peer} has named as it closed a connection. */
   public synchronized void recordRefusal(OfficeKey peer, CloseReason reason) {
     OfficeKey key = reason.key();
     if (key != null && isActiveMember(peer)) {
       recordKeys(List.of(key));
+    }
+    Promotions promotions = reason.promotions();
+    if (promotions != null && isActiveMember(peer)) {
+      recordPromotions(promotions);
     }
   }
 

@@ -9,8 +9,9 @@ import java.util.List;
  * @param keys the newest known key of each office, which revokes the earlier ones
  * @param retirements the rows of the retired offices
  */
-public record Revocations(List<OfficeKey> keys, List<OfficeRow> retirements) {
-  public static final Revocations EMPTY = new Revocations(List.of(), List.of());
+public record Revocations(
+    List<OfficeKey> keys, List<OfficeRow> retirements, Promotions promotions) {
+  public static final Revocations EMPTY = new Revocations(List.of(), List.of(), Promotions.NONE);
 
   public Revocations {
     keys = List.copyOf(keys);

@@ -13,8 +13,8 @@ import org.rowship.core.version.VersionVector;
 
 /**
  * The tree in {@code rowship.office}, or the configured one until that table has rows. A parent
- * that this office has found, and a child whose row it has lost, override it until their changes
- * arrive.
+ * that this office has found, a child whose row it has lost, and a promotion override it until
+ * their changes arrive.
  */
 final class TreeView {
   private final int officeId;
@@ -28,6 +28,7 @@ final class TreeView {
   private Fallbacks fallbacks;
   private @Nullable Office foundParent;
   private volatile Topology topology;
+  private volatile Promotions promotions = Promotions.NONE;
 
   TreeView(int officeId, Topology configured, List<OfficeRow> savedRows) {
     this.officeId = officeId;
@@ -41,6 +42,20 @@ final class TreeView {
   /** Needs no lock. */
   Topology getTopology() {
     return topology;
+  }
+
+  /** Needs no lock. */
+  Promotions getPromotions() {
+    return promotions;
+  }
+
+  void recordPromotions(Promotions others) {
+    Promotions earlier = promotions;
+    promotions = earlier.merge(others);
+    if (!promotions.listCommitted().equals(earlier.listCommitted())) {
+      foundParent = null;
+      updateTopology();
+    }
   }
 
   List<OfficeRow> getSavedRows() {
@@ -142,7 +157,8 @@ final class TreeView {
 
   private void updateTopology() {
     Map<Integer, Office> offices = new LinkedHashMap<>();
-    stored.offices().forEach(office -> offices.put(office.id(), office));
+    Topology promoted = promotions.applyToTopology(stored);
+    promoted.offices().forEach(office -> offices.put(office.id(), office));
     if (!offices.containsKey(officeId)) {
       // A first copy can be older than this office's invitation.
       for (int id : MembershipRules.getPathToRoot(configured, officeId)) {
@@ -150,14 +166,17 @@ final class TreeView {
       }
     }
     for (Office child : returnedChildren) {
-      offices.merge(child.id(), child, (row, unused) -> row.retired() ? row : child);
+      offices.merge(
+          child.id(),
+          child,
+          (row, unused) -> row.retired() || row.parentId() == Office.NONE ? row : child);
     }
     Office parent = foundParent;
     if (parent != null) {
-      Office row = stored.findOffice(parent.id());
+      Office row = promoted.findOffice(parent.id());
       int grandparentId =
-          row == null || MembershipRules.getPathToRoot(stored, row.id()).contains(officeId)
-              ? stored.getHead().id()
+          row == null || MembershipRules.getPathToRoot(promoted, row.id()).contains(officeId)
+              ? promoted.getHead().id()
               : row.parentId();
       offices.put(
           parent.id(),

@@ -128,6 +128,9 @@ public final class Doctor {
     checks.add(checkSharedSchema(directory, status));
     for (OfficeStatus office : status.offices()) {
       boolean isOwn = office.name().equals(status.office());
+      if (isOwn && office.parent() == null) {
+        checks.add(FileChecks.checkAuthorityKey(directory));
+      }
       OfficeStatus.Link link = office.link();
       if (link != null && (isOwn || status.office().equals(office.parent()))) {
         boolean connected = link.state() == OfficeStatus.LinkState.CONNECTED;

@@ -10,7 +10,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.rowship.coordination.enrolment.AuthorityInstaller;
+import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.pki.CertificateAuthority;
 import org.rowship.platform.pki.OfficeCredentials;
 import org.rowship.platform.text.Units;
 
@@ -49,6 +52,18 @@ final class FileChecks {
       return List.of(
           Check.require("certificate", false, expected, String.valueOf(e.getMessage()), fix));
     }
+  }
+
+  /** Without it, the head office can neither invite nor renew certificates. */
+  static Check checkAuthorityKey(OfficeDirectory headOffice) {
+    Path directory = EnrolmentService.getAuthorityDirectory(headOffice.getPath());
+    boolean exists = CertificateAuthority.existsIn(directory);
+    return Check.recommend(
+        "authority key",
+        exists,
+        "present",
+        exists ? "present" : "missing",
+        AuthorityInstaller.describeRemedy(directory));
   }
 
   static Check checkSecretFiles(OfficeDirectory office) throws IOException {

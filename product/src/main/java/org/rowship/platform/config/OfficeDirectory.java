@@ -3,6 +3,7 @@ package org.rowship.platform.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.Database;
 
 /** One office's files: {@code office.yaml}, {@code network.yaml} and {@code tls/}. */
@@ -17,6 +18,9 @@ public final class OfficeDirectory {
 
   /** The newest known key of each office. */
   public static final String KEYS_FILE = "keys.json";
+
+  /** The attempts to replace the head office. It outlasts a new enrolment. */
+  public static final String PROMOTIONS_FILE = "promotions.json";
 
   private final Path path;
   private final OfficeSettings settings;
@@ -89,6 +93,16 @@ public final class OfficeDirectory {
 
   public OfficeSettings getSettings() {
     return settings;
+  }
+
+  /** Writes {@code topology} to {@code network.yaml}, if that names another head office. */
+  public void updateHeadOffice(Topology topology) throws IOException {
+    Path file = path.resolve(NETWORK_FILE);
+    if (topology.getActiveOffices().stream().noneMatch(office -> office.id() == getOfficeId())
+        || NetworkConfig.read(file).topology().getHead().id() == topology.getHead().id()) {
+      return;
+    }
+    new NetworkConfig(topology, network.tables()).write(file);
   }
 
   /** Gives {@code office.yaml} the current format. */

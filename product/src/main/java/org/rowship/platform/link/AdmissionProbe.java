@@ -1,22 +1,16 @@
 package org.rowship.platform.link;
 
-import com.google.common.net.HostAndPort;
 import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
 import javax.net.ssl.SSLSocket;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.ParentSearch.Answer;
 import org.rowship.platform.pki.Certificates;
-import org.rowship.platform.pki.OfficeCredentials;
 
 /** Asks an office whether it would admit this one as its child, without opening a link. */
 public final class AdmissionProbe {
-  private static final int TIMEOUT_MILLIS = 5000;
 
   private AdmissionProbe() {}
 
@@ -24,23 +18,7 @@ public final class AdmissionProbe {
     if (candidate.address() == null) {
       return Answer.NONE;
     }
-    HostAndPort address = HostAndPort.fromString(candidate.address());
-    InetSocketAddress proxy = config.socksProxy();
-    try (Socket socket =
-        new Socket(proxy == null ? Proxy.NO_PROXY : new Proxy(Proxy.Type.SOCKS, proxy))) {
-      socket.connect(
-          proxy == null
-              ? new InetSocketAddress(address.getHost(), address.getPort())
-              : InetSocketAddress.createUnresolved(address.getHost(), address.getPort()),
-          TIMEOUT_MILLIS);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      SSLSocket tls =
-          (SSLSocket)
-              OfficeCredentials.read(config.tlsDirectory())
-                  .createSslContext()
-                  .getSocketFactory()
-                  .createSocket(socket, address.getHost(), address.getPort(), true);
-      tls.setSSLParameters(Frames.offerFormat4(tls.getSSLParameters()));
+    try (SSLSocket tls = ProbeSocket.connect(config, candidate.address())) {
       DataInputStream input = new DataInputStream(tls.getInputStream());
       int payloadLength = input.readInt() - 1;
       byte type = input.readByte();

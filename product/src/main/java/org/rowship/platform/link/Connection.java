@@ -298,7 +298,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       flushFrames();
       var unusedWrite =
           channel
-              .writeAndFlush(Frames.encodeClose(reason, hasFormat4))
+              .writeAndFlush(
+                  Frames.encodeClose(reason.withPromotions(registry.getPromotions()), hasFormat4))
               .addListener(ChannelFutureListener.CLOSE);
       var unusedTimeout =
           channel

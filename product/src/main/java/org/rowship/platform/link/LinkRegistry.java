@@ -13,6 +13,7 @@ import org.rowship.core.topology.Admission;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Promotions;
 import org.rowship.core.topology.Revocations;
 
 /**
@@ -44,6 +45,10 @@ final class LinkRegistry {
 
   @Nullable CloseReason getLastCloseReason(int peerId) {
     return lastReasons.get(peerId);
+  }
+
+  Promotions getPromotions() {
+    return membership.getPromotions();
   }
 
   EnrolmentHandler getEnrolmentHandler() {

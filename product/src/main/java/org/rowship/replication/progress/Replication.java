@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.route.RouteStatus;
 import org.rowship.core.topology.CloseReason;
+import org.rowship.core.topology.Promotions;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.storage.catalog.MigrationProgress;
@@ -32,6 +33,10 @@ public interface Replication extends OfficeProgress {
    * started. While there is one, the office may be running from an old disk.
    */
   List<Integer> getUnmergedNeighborIds();
+
+  default Promotions getPromotions() {
+    return Promotions.NONE;
+  }
 
   /** Returns one entry for each neighbor on the route. */
   List<PeerStatus> getPeerStatuses();

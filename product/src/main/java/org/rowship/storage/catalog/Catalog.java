@@ -93,6 +93,12 @@ public final class Catalog {
     return history.upgradeChange(change) == null;
   }
 
+  /** Returns whether {@code change} has the current schema version or an earlier one. */
+  public boolean knowsSchemaVersion(Change change) {
+    Change upgraded = history.upgradeChange(change);
+    return upgraded == null || schemaVersionsById.containsKey(upgraded.schemaVersionId());
+  }
+
   public @Nullable Table findTable(int tableId) {
     return tablesById.get(tableId);
   }
