@@ -40,3 +40,25 @@ rows, at the price of rewriting every table.
 `verify --repair` has one set of snapshots, so it misses an edit that is in transit when they are taken. Anti-entropy's rule could close that too.
 
 **Test.** `RepairSafetyIT.leavesChangedKeyToOperatorAfterEditOfOldKey`.
+
+## Closing the remainder
+
+| Path | Change | Test |
+|---|---|---|
+| A snapshot transfer | The receiver records all that it had and the snapshot covers, for any table. It delivers no such row until one of its comparisons finds no difference | `MovedRowIT.keepsRowLocalAfterEditArrivesInSnapshot` |
+| A transaction that is applied by a table exchange, found by reading | It has bases, and now records the absent ones as the slow path does | `BulkTransactionIT` |
+| `verify --repair` beside an edit in transit | If its first scan finds a row that only some offices have, it takes new snapshots that have all changes of the first. It delivers only what both scans have found | `MovedRowIT.keepsRowLocalIfEditIsInTransitAsRepairStarts` |
+
+This reverses the verdict on snapshots above. The two histories still leave the same state, but there is a third answer besides delivering and
+deleting: the row stays, `status` warns, and an operator names the source. The price is that a row that a neighbor has really lost waits for the operator
+too, if its holder has merged a snapshot and has no other neighbor that agrees with it. IDs that a restore has put in doubt are exempt, so those repairs stay automatic.
+
+Recording only the tables in which the snapshot has a later version of a row was rejected: nearly every table in use has one, and each comparison
+would carry one version vector for each table.
+
+## What no design removes
+
+- Release 0.3.0 recorded no absent base, and its log expires. Marking everything at the upgrade would stop the automatic repair of the rows that
+  earlier releases have lost, which the upgrade relies on.
+- If the row's own ID is unproven or hidden by a restore, another office is expected to lack it. Withholding it would leave each restore to an operator, to guard
+  against a superuser's change of that very row at the same time.

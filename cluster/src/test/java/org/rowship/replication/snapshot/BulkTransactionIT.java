@@ -35,6 +35,13 @@ class BulkTransactionIT {
 
     cluster.kill("depot", ProcessKind.AGENT);
     cluster.execute("depot", "UPDATE item SET amount = -1 WHERE id = 4");
+    // The transaction finds no base under key 8.
+    cluster.executeAsAdmin(
+        "depot", "SET session_replication_role = replica; DELETE FROM public.item WHERE id = 8");
+    // No comparison may repair that row, or delete the record of its base.
+    for (String office : cluster.getOfficeNames()) {
+      cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
+    }
     cluster.execute(
         "head",
         "DELETE FROM item WHERE id IN (6, 7); UPDATE item SET amount = 1 WHERE id <= 260000; INSERT INTO item VALUES (3, 1), (300000, 1), (300001, 1)");
@@ -55,6 +62,7 @@ class BulkTransactionIT {
         .contains("applied a transaction of 260002 changes by a table exchange");
     assertThat(cluster.queryLong("depot", "SELECT amount FROM item WHERE id = 265000"))
         .isEqualTo(editCount.get());
+    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM rowship.absent_base")).isPositive();
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryStrings(office, CONFLICTS))
           .as(office)

@@ -12,7 +12,7 @@ import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
 /** Makes a depot catch up by a snapshot transfer from the head office. */
-final class SnapshotFixtures {
+public final class SnapshotFixtures {
   static final String OFFICES = "head: {id: 1}\ndepot: {id: 2, parent: head}\n";
 
   private static final String LEFTOVER_COUNT =
@@ -34,7 +34,8 @@ final class SnapshotFixtures {
     raiseLogStart(cluster, "head", script);
   }
 
-  static void raiseLogStart(TestCluster cluster, String office, String script) throws Exception {
+  public static void raiseLogStart(TestCluster cluster, String office, String script)
+      throws Exception {
     cluster.execute(office, script);
     try (Connection connection = cluster.connectAsAdmin(office)) {
       VersionVector saved = VisibleVersionVector.readVersionVector(connection);

@@ -44,6 +44,12 @@ public final class MovedRows {
         || containsAnyRow(new Side(officeId, false), findUnmatchedRows(reference, copy));
   }
 
+  /** Returns whether {@link #recordDifference} has seen each row that only one copy has. */
+  public boolean isRecorded(int officeId, RowCopy copy, RowCopy reference) {
+    return containsAllRows(new Side(officeId, false), findUnmatchedRows(copy, reference))
+        && containsAllRows(new Side(officeId, true), findUnmatchedRows(reference, copy));
+  }
+
   /**
    * Returns whether {@code other} lacks a row of {@code holder} that is one of its office's {@code
    * absentBases}. That is the only evidence once an edit has replaced the row under its old key.
@@ -73,6 +79,10 @@ public final class MovedRows {
     BloomFilter<byte[]> filter = rowsBySide.get(side);
     return filter != null
         && rows.stream().map(MovedRows::encodeIdentity).anyMatch(filter::mightContain);
+  }
+
+  private boolean containsAllRows(Side side, List<HeadDigest> rows) {
+    return rows.stream().allMatch(row -> containsAnyRow(side, List.of(row)));
   }
 
   /**

@@ -157,12 +157,15 @@ public final class ComparisonProtocol {
    * @param unproven the change IDs that may have been reused
    * @param absentBases by table ID, the changes that were not under their key when their successors
    *     arrived; null before format 4
+   * @param doubtfulClaims the change IDs that it or a neighbor may claim without having the change;
+   *     null before format 4
    */
   public record Extension(
       boolean checked,
       VersionVector unproven,
       int formatVersion,
-      @Nullable Map<Integer, VersionVector> absentBases) {}
+      @Nullable Map<Integer, VersionVector> absentBases,
+      @Nullable VersionVector doubtfulClaims) {}
 
   /** The office's time budget allows the next background snapshot after {@code delayMillis}. */
   public record Closed(long delayMillis) {}

@@ -68,6 +68,7 @@ final class OfficeSnapshot {
   private final boolean isBackground;
   private final long migrationId;
   private final VersionVector unproven;
+  private final VersionVector doubtfulClaims;
   private final Map<Integer, VersionVector> absentBases;
   private @Nullable HeadQueries queries;
   private boolean hasCursor;
@@ -93,6 +94,7 @@ final class OfficeSnapshot {
             : CatalogReader.readCatalog(connection);
     migrationId = readMigrationId(connection);
     unproven = ComparisonRequests.readUnproven(connection);
+    doubtfulClaims = ComparisonRequests.readDoubtfulClaims(connection);
     absentBases = AbsentBases.readBasesByTableId(connection);
     releaseLocks();
   }
@@ -156,7 +158,11 @@ final class OfficeSnapshot {
             .map(table -> new TableVersion(table.id(), table.name(), table.schemaVersion().id()))
             .toList(),
         new ComparisonProtocol.Extension(
-            checked.containsAll(versionVector), unproven, FormatVersion.CURRENT, absentBases));
+            checked.containsAll(versionVector),
+            unproven,
+            FormatVersion.CURRENT,
+            absentBases,
+            doubtfulClaims));
   }
 
   SchemaVersion getScannedSchemaVersion() {

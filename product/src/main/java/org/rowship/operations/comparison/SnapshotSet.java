@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,6 +31,7 @@ import org.rowship.operations.comparison.ComparisonProtocol.Target;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.ThreadPools;
+import org.rowship.storage.store.AbsentBases;
 
 /** One snapshot at each office. An office that fails a request leaves the set with a problem. */
 public final class SnapshotSet implements AutoCloseable {
@@ -189,13 +191,29 @@ public final class SnapshotSet implements AutoCloseable {
   }
 
   /**
-   * Returns the changes that {@code office} did not find under their key. An unproven ID is
-   * omitted, because it can name two changes with different keys.
+   * Returns the changes that {@code office} did not find under their key, or could not look for. An
+   * unproven ID is omitted, because it can name two changes with different keys.
    */
   public VersionVector getAbsentBases(Office office, int tableId) {
-    Map<Integer, VersionVector> absentBases = getSnapshot(office).extension().absentBases();
-    VersionVector bases = absentBases == null ? null : absentBases.get(tableId);
-    return bases == null ? VersionVector.EMPTY : bases.subtract(getUnprovenChanges());
+    Snapshot snapshot = getSnapshot(office);
+    Map<Integer, VersionVector> absentBases = snapshot.extension().absentBases();
+    if (absentBases == null) {
+      return VersionVector.EMPTY;
+    }
+    VersionVector bases = absentBases.getOrDefault(tableId, VersionVector.EMPTY);
+    if (snapshot.tables().stream()
+        .anyMatch(table -> table.id() == tableId && !table.belongsToRowship())) {
+      // A doubtful claim already explains why another office lacks a row.
+      bases =
+          bases.union(
+              getExtensions()
+                  .map(ComparisonProtocol.Extension::doubtfulClaims)
+                  .filter(Objects::nonNull)
+                  .reduce(
+                      absentBases.getOrDefault(AbsentBases.ANY_TABLE_ID, VersionVector.EMPTY),
+                      VersionVector::subtract));
+    }
+    return bases.subtract(getUnprovenChanges());
   }
 
   private VersionVector getUnprovenChanges() {

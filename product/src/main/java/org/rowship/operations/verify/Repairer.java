@@ -40,8 +40,11 @@ final class Repairer {
     return repairedCopyCount;
   }
 
-  /** Must precede the repair of a table's rows. */
-  void findMovedRows(int tableId) throws IOException, InterruptedException {
+  /**
+   * Must precede the repair of a table's rows. Returns whether any row may have been moved, so that
+   * the repair needs snapshots that have the changes now in transit.
+   */
+  boolean findMovedRows(int tableId) throws IOException, InterruptedException {
     this.tableId = tableId;
     movedRows = new MovedRows();
     if (source == null) {
@@ -53,6 +56,7 @@ final class Repairer {
                 return true;
               });
     }
+    return !movedRows.isEmpty();
   }
 
   private void recordDifference(RowDifference difference) {
@@ -75,6 +79,9 @@ final class Repairer {
       if (from == null || sourceCopy == null) {
         outcomes.put(
             difference.key(), "not repaired: no copy has a majority; choose one with --source");
+        continue;
+      }
+      if (source == null && !isRecorded(difference, sourceCopy)) {
         continue;
       }
       String ambiguity = source == null ? findAmbiguity(difference, sourceCopy) : null;
@@ -113,6 +120,12 @@ final class Repairer {
             outcomes.putIfAbsent(
                 difference.key(), "not repaired: the row is being edited; run the repair again"));
     return outcomes;
+  }
+
+  /** A difference that the first pass has not seen can be one key of a moved row. */
+  private boolean isRecorded(RowDifference difference, RowCopy majority) {
+    return difference.copies().entrySet().stream()
+        .allMatch(entry -> movedRows.isRecorded(entry.getKey().id(), entry.getValue(), majority));
   }
 
   /** Returns why neither the majority's copy nor a merge is certainly right, or null. */

@@ -84,8 +84,18 @@ public final class Verifier {
   private static VerifyReport compareCopies(
       OfficeDirectory office, Duration timeout, @Nullable RepairOptions options)
       throws IOException, InterruptedException {
+    return compareCopies(
+        office, Transport.createForCommand(new AdminClient(office)), timeout, options);
+  }
+
+  static VerifyReport compareCopies(
+      OfficeDirectory office,
+      Transport transport,
+      Duration timeout,
+      @Nullable RepairOptions options)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    SnapshotSet snapshots = createSnapshotSet(office, timeout, other -> true);
+    SnapshotSet snapshots = createSnapshotSet(office, transport, timeout, other -> true);
     // After an interrupt, the snapshots would otherwise delay migrations until their leases expire.
     Thread shutdownHook = new Thread(snapshots::closeSnapshots);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
@@ -105,6 +115,15 @@ public final class Verifier {
       Verifier verifier = new Verifier(snapshots, repairer);
       List<VerifyReport.TableResult> tables = new ArrayList<>();
       for (TableVersion table : versions) {
+        if (repairer != null && repairer.findMovedRows(table.id())) {
+          // An edit in transit hides a moved row's old key, and leaves its evidence only on
+          // arrival.
+          snapshots.closeSnapshots();
+          snapshots.openCurrentSnapshots(timeout);
+          if (!selectTables(snapshots).equals(versions) && !snapshots.getOffices().isEmpty()) {
+            throw new IOException("the replicated tables have changed; run the repair again");
+          }
+        }
         tables.add(verifier.compareTable(table));
       }
       tables.sort(Comparator.comparing(VerifyReport.TableResult::table));
@@ -146,6 +165,7 @@ public final class Verifier {
     try (SnapshotSet snapshots =
         createSnapshotSet(
             office,
+            Transport.createForCommand(new AdminClient(office)),
             timeout,
             other -> other.id() == office.getOfficeId() || otherIds.contains(other.id()))) {
       snapshots.openSnapshots(timeout);
@@ -155,11 +175,11 @@ public final class Verifier {
 
   /** A {@code timeout} below the default also limits each scan. */
   private static SnapshotSet createSnapshotSet(
-      OfficeDirectory office, Duration timeout, Predicate<Office> isCompared) throws IOException {
-    AdminClient client = new AdminClient(office);
+      OfficeDirectory office, Transport transport, Duration timeout, Predicate<Office> isCompared)
+      throws IOException {
     return new SnapshotSet(
-        Transport.createForCommand(client),
-        readOffices(client).stream().filter(isCompared).toList(),
+        transport,
+        readOffices(new AdminClient(office)).stream().filter(isCompared).toList(),
         ComparisonProtocol.Mode.FOREGROUND,
         Comparators.max(
             timeout,
@@ -210,9 +230,6 @@ public final class Verifier {
 
   private VerifyReport.TableResult compareTable(TableVersion table)
       throws IOException, InterruptedException {
-    if (repairer != null) {
-      repairer.findMovedRows(table.id());
-    }
     long previousCount = differingRowCount;
     TableComparison comparison = new TableComparison(snapshots, null);
     boolean isComplete =

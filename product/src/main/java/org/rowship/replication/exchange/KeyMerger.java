@@ -26,6 +26,7 @@ import org.rowship.replication.apply.StoredRow;
 import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.log.AppliedVersionVector;
+import org.rowship.storage.store.AbsentBases;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.ConflictWriter;
 import org.rowship.storage.store.RowPartitioner;
@@ -167,6 +168,7 @@ record KeyMerger(
             ? new TransactionBases(connection).readContestedBases(keys)
             : Map.of();
     ConflictWriter conflictWriter = new ConflictWriter();
+    VersionVector.Builder absentBases = new VersionVector.Builder();
     for (Change key : keys) {
       StoredRow stored = requireNonNull(liveRows.get(key.key()));
       RowHeads heads = stored.toHeads();
@@ -181,7 +183,11 @@ record KeyMerger(
         if (base == null) {
           heads.mergeSnapshot(sender, replaced::contains, isKnown);
         } else {
-          heads.applyChange(sender.getWinner().withBase(base), isKnown);
+          Change change = sender.getWinner().withBase(base);
+          if (heads.lacksKnownBase(change, isKnown)) {
+            absentBases.add(VersionVector.of(base));
+          }
+          heads.applyChange(change, isKnown);
         }
         // known can be newer than this transaction's MVCC snapshot. Such a key is merged again.
         if (!heads.getHeads().isEmpty()) {
@@ -191,6 +197,7 @@ record KeyMerger(
       writer.setWinner(key.key(), winner);
     }
     conflictWriter.writeDifferences(conflicts, table.getLive());
+    AbsentBases.recordBases(connection, table.getLive().tableId(), absentBases.build());
 
     return writer.writeDifferences(
         version ->

@@ -17,6 +17,7 @@ import org.rowship.replication.apply.SlowPath;
 import org.rowship.replication.exchange.ExchangeSource;
 import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.log.VersionVectorStore;
+import org.rowship.storage.store.AbsentBases;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.ConflictStore;
@@ -62,6 +63,11 @@ record SnapshotCommit(
         Sql.execute(connection, TableExchange.KEEP_CATALOG_VERSION);
       }
       KeyCounter.raiseAboveStoredKeys(connection, transaction.getCatalog());
+    } else {
+      AbsentBases.recordBases(
+          connection,
+          AbsentBases.ANY_TABLE_ID,
+          context.applied().get().intersect(source.covered()));
     }
     VersionVectorStore.LOG_START.append(connection, getLogStartAddition());
     samples.archiveSamples(connection);

@@ -12,11 +12,20 @@ import org.rowship.storage.log.VersionVectorStore;
 
 /** The applied changes that were not under their key when their successors arrived. */
 public final class AbsentBases {
+  /**
+   * The table ID of the changes whose successors may have arrived in a snapshot transfer, which has
+   * no bases. They can be in any user table.
+   */
+  public static final int ANY_TABLE_ID = 0;
+
   private AbsentBases() {}
 
   /** Only appends, so that concurrent apply transactions do not wait for each other. */
   public static void recordBases(Connection connection, int tableId, VersionVector changeIds)
       throws SQLException {
+    if (changeIds.isEmpty()) {
+      return;
+    }
     Sql.update(
         connection,
         "INSERT INTO rowship.absent_base (table_id, change_ids) VALUES (?, ?)",
