@@ -6,9 +6,10 @@ CREATE OR REPLACE FUNCTION rowship.get_range_clock() RETURNS bigint LANGUAGE sql
 RETURN greatest(0, (date_part('epoch', clock_timestamp()) - 1735689600) * 1e5)::int8;
 
 -- Returns how far a counter that is ahead of its clock must jump in a new incarnation. Each restore of one backup then
--- starts above what the earlier ones drew. If the earlier clock was ahead too, the low bits of the clock separate them.
-CREATE OR REPLACE FUNCTION rowship.compute_counter_jump(clock bigint, earlier_clock bigint, period bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
-RETURN CASE WHEN earlier_clock <= clock THEN clock - earlier_clock ELSE clock % period END;
+-- starts above what the earlier ones drew. A clock that has gone back can show the same time after each restore, so the jump
+-- is then random and below period, a power of 2. Unlike random(), a UUID ignores setseed().
+CREATE OR REPLACE FUNCTION rowship.compute_counter_jump(clock bigint, earlier_clock bigint, period bigint) RETURNS bigint LANGUAGE sql
+RETURN CASE WHEN earlier_clock <= clock AND clock > 0 THEN clock - earlier_clock ELSE uuid_hash_extended(gen_random_uuid(), 0) & (period - 1) END;
 
 CREATE OR REPLACE FUNCTION rowship.are_ranges_advanced() RETURNS boolean LANGUAGE sql
 RETURN pg_sequence_last_value('rowship.range_origin') IS NOT DISTINCT FROM rowship.get_origin();

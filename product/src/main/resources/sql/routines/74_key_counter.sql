@@ -13,7 +13,7 @@ BEGIN
             coalesce(pg_sequence_last_value('rowship.key_floor_clock'), pg_sequence_last_value('rowship.key_floor')), 1::int8 << 36);
         PERFORM setval('rowship.key_counter', key_floor);
         PERFORM rowship.record_key_floor(key_floor);
-        PERFORM setval('rowship.key_floor_clock', clock_micros);
+        PERFORM setval('rowship.key_floor_clock', clock_micros) WHERE clock_micros > 0;
       END IF;
       RAISE SQLSTATE 'RS999';
     EXCEPTION WHEN SQLSTATE 'RS999' THEN

@@ -199,4 +199,35 @@ final class RestoredKeysIT {
       assertThat(keys).hasSize(400).doesNotHaveDuplicates();
     }
   }
+
+  /** The clock shows the same time at each start, like one whose battery is empty. */
+  @Test
+  void clockThatHasGoneBackGivesNewKeysAfterEachRestore() throws Exception {
+    try (TestCluster office =
+        new TestCluster("head: {id: 1}", "scan: {}", "CREATE TABLE scan (id bigserial PRIMARY KEY)")
+            .start()) {
+      office.execute("head", "INSERT INTO scan DEFAULT VALUES; SELECT rowship.next_key()");
+      Path backup = office.copyDisk("head");
+      List<String> keys = new ArrayList<>();
+      // Both clocks count from 2025, and that of next_key() is negative before it.
+      for (long clock : List.of(1_000_000L, 1_000_000L, -1_000_000L, -1_000_000L)) {
+        office.restoreDisk("head", backup);
+        office.start("head", DATABASE);
+        office.executeAsAdmin(
+            "head",
+            """
+            CREATE OR REPLACE FUNCTION rowship.get_range_clock() RETURNS bigint RETURN greatest(0, %1$s);
+            SELECT rowship.advance_sequence_ranges(), rowship.skip_earlier_keys(%1$s)
+            """
+                .formatted(clock));
+        try (Connection admin = office.connectAsAdmin("head")) {
+          keys.addAll(
+              Sql.queryStrings(
+                  admin,
+                  "VALUES (nextval('rowship.key_counter')), (nextval('public.scan_id_seq'))"));
+        }
+      }
+      assertThat(keys).hasSize(8).doesNotHaveDuplicates();
+    }
+  }
 }
