@@ -64,3 +64,17 @@ way, and the offices keep running.
 The DDL guard's description has no expressions, because a dump changes them. With `pretty` output, the only change that a dump made
 on PostgreSQL 15 and 18 was to move a `::text` cast from an array to its elements, so the description drops that cast. Comparing the
 locale always would fail networks in which it cannot affect a row, so it is compared only if an expression uses the default collation.
+
+## A snapshot dropped a repaired row (W332)
+
+**Cause.** A repair delivers a head under an ID that this office had claimed and lacked. Its other neighbors can claim and lack it too. If one of them sent a snapshot with a later
+version of the row before their comparison, the merge took the head for an ancestor. The request's `hidden` IDs protected only the snapshots that this office sent.
+
+**Fix.** The merge in place does not count the repaired IDs as known to a sender whose comparison is pending. An exchange is refused while there are any, and checks again in
+its commit, because a repair can happen during its load. Changing the exchange itself was rejected: it selects the replaced rows long before that commit.
+
+**Rejected: use all `hidden` IDs.** After a restore they include the whole range in which gaps were closed, so each of its replaced rows would become a false conflict. Hence `is_repair`.
+
+**Cost.** If that neighbor did have the change, and has replaced it before the comparison, the head becomes a false conflict. The two cases look the same, as they do to a repair.
+
+**Tests.** `RepairedRowIT`. The simulation's merge has the same rule, but 1,000 runs with several restores had the same 16 failures with and without it, so it has no planted fault.

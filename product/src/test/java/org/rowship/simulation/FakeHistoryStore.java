@@ -225,6 +225,13 @@ record FakeHistoryStore(FakeDatabase database, Membership membership, Fault faul
     return collectIds(ComparisonRequest::hidden);
   }
 
+  /** Returns the IDs of repaired rows that {@code peerId} may still claim and lack. */
+  VersionVector readRepairedChanges(int peerId) {
+    return findRequests(peerId).values().stream()
+        .map(ComparisonRequest::hidden)
+        .reduce(VersionVector.EMPTY, VersionVector::union);
+  }
+
   VersionVector collectIds(Function<ComparisonRequest, VersionVector> getter) {
     return database.visible.requests.values().stream()
         .map(getter)

@@ -119,13 +119,14 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
       return;
     }
     RowWriter writer = new RowWriter(server);
+    VersionVector replaced = covered.subtract(historyStore.readRepairedChanges(senderId));
     rows.forEach(
         (key, changes) ->
             writer.mergeRow(
                 key,
                 heads ->
                     heads.mergeSnapshot(
-                        SnapshotRole.toHeads(changes), covered::contains, writer::isKnown)));
+                        SnapshotRole.toHeads(changes), replaced::contains, writer::isKnown)));
     if (!server.environment.hasFault(Fault.SKIP_OMITTED_ROWS)) {
       omittedKeys.forEach(
           key -> writer.mergeRow(key, heads -> heads.mergeOmittedSnapshot(covered::contains)));

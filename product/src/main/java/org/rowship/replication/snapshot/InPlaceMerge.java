@@ -31,13 +31,17 @@ import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.RowStore;
 
 /** Merges a snapshot into the live tables, in one transaction and in bounded memory. */
 final class InPlaceMerge {
   private final ExchangeSource source;
-  private final VersionVector covered;
+
+  /** The changes that the sender has certainly had, so that its rows succeed them. */
+  private VersionVector covered;
+
   private boolean isEmpty;
   private final ForkedKeys forkedKeys = new ForkedKeys();
 
@@ -56,6 +60,9 @@ final class InPlaceMerge {
   void mergeSnapshot(ApplyTransaction transaction, TableExchange.BatchSource reader)
       throws SQLException, InterruptedException {
     locks.startAttempt(transaction);
+    covered =
+        covered.subtract(
+            ComparisonRequests.readRepairedChanges(transaction.getConnection(), source.peerId()));
     forkedKeys.load(transaction.getConnection());
     isEmpty = isEmpty && !hasTombstones(transaction.getConnection(), transaction.getCatalog());
     Predicate<ChangeId> isApplied = transaction.getKnownChanges();

@@ -23,8 +23,10 @@ import org.rowship.replication.exchange.DiskSpace;
 import org.rowship.replication.exchange.ExchangeRefusedException;
 import org.rowship.replication.exchange.ExchangeSource;
 import org.rowship.replication.exchange.ShadowCleaner;
+import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.ChunkReader;
+import org.rowship.storage.store.ComparisonRequests;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -174,6 +176,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
     }
     try {
       if (inPlaceReason == null) {
+        context.pool().run(this::checkNoRepairs);
         exchangeTables();
       }
     } catch (ExchangeRefusedException e) {
@@ -188,13 +191,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
         context.pool().call(connection -> createReader(connection, RESUME_TIMEOUT));
     try {
       exchangedTables =
-          context.exchangeTables(
-              source,
-              progress,
-              reader::readBatch,
-              step ->
-                  new SnapshotCommit(context, snapshot, source, samples, step, true)
-                      .runExclusively());
+          context.exchangeTables(source, progress, reader::readBatch, this::commitExchange);
     } catch (ExchangeRefusedException e) {
       throw e;
     } catch (SQLException e) {
@@ -206,6 +203,22 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
         throw e;
       }
       throw new ExchangeRefusedException("the table exchange failed: " + e.getMessage());
+    }
+  }
+
+  private void commitExchange(TableExchange.Step step) throws SQLException, InterruptedException {
+    TableExchange.Step checkedStep =
+        transaction -> {
+          checkNoRepairs(transaction.getConnection());
+          step.run(transaction);
+        };
+    new SnapshotCommit(context, snapshot, source, samples, checkedStep, true).runExclusively();
+  }
+
+  /** An exchange would replace the repaired rows, because the sender claims their IDs. */
+  private void checkNoRepairs(Connection connection) throws SQLException {
+    if (!ComparisonRequests.readRepairedChanges(connection, source.peerId()).isEmpty()) {
+      throw new ExchangeRefusedException("its sender may lack rows that were repaired here");
     }
   }
 

@@ -92,6 +92,15 @@ public final class ComparisonRequests {
     return readUnion(connection, "hidden", "true");
   }
 
+  /**
+   * Returns the IDs of repaired rows that {@code peerId} may still claim and lack. The merge of its
+   * snapshot must not drop the heads under those IDs.
+   */
+  public static VersionVector readRepairedChanges(Connection connection, int peerId)
+      throws SQLException {
+    return readUnion(connection, "hidden", "is_repair AND peer_id = " + peerId);
+  }
+
   private static VersionVector readUnion(Connection connection, String expression, String condition)
       throws SQLException {
     VersionVector.Builder union = new VersionVector.Builder();
@@ -105,18 +114,22 @@ public final class ComparisonRequests {
 
   /** A request with change IDs is urgent, and is served even if anti-entropy is turned off. */
   private static void insertRequests(
-      Connection connection, int excludedId, byte @Nullable [] hidden, byte @Nullable [] closedGaps)
+      Connection connection,
+      int excludedId,
+      byte @Nullable [] repaired,
+      byte @Nullable [] closedGaps)
       throws SQLException {
     Sql.update(
         connection,
         """
-        INSERT INTO rowship.comparison_request (peer_id, is_urgent, hidden, closed_gaps)
-        SELECT peer.id, ?, ?::bytea, ?::bytea
+        INSERT INTO rowship.comparison_request (peer_id, is_urgent, is_repair, hidden, closed_gaps)
+        SELECT peer.id, ?, ?, ?::bytea, ?::bytea
         FROM rowship.office own JOIN rowship.office peer ON peer.parent_id = own.id OR peer.id = own.parent_id
         WHERE own.id = rowship.get_office_id() AND NOT peer.retired AND peer.id <> ?
         """,
-        hidden != null || closedGaps != null,
-        hidden,
+        repaired != null || closedGaps != null,
+        repaired != null,
+        repaired,
         closedGaps,
         excludedId);
   }
