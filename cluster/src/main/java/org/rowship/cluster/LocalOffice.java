@@ -19,6 +19,7 @@ import org.rowship.cluster.postgres.PostgresInstallation;
 import org.rowship.cluster.postgres.PostgresServer;
 import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ManagedProcess;
+import org.rowship.core.route.RouteDelays;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Database;
 import org.rowship.storage.catalog.LocalState;
@@ -175,7 +176,8 @@ public final class LocalOffice {
         HostAndPort.fromParts(HOST, member.computeSocksPort()),
         null,
         // Relative to the office's directory, so that the cluster can be moved.
-        Path.of(".."));
+        Path.of(".."),
+        RouteDelays.DEFAULT);
   }
 
   private boolean isAdminPortOpen() throws IOException {

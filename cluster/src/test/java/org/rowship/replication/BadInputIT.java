@@ -23,6 +23,9 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.codec.Encoder;
+import org.rowship.core.route.OfficeState;
+import org.rowship.core.route.RouteDelays;
+import org.rowship.core.route.RouteTable;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
@@ -36,6 +39,7 @@ import org.rowship.platform.database.Database;
 import org.rowship.platform.link.LinkConfig;
 import org.rowship.platform.link.LinkListener;
 import org.rowship.platform.link.LinkManager;
+import org.rowship.platform.link.RouteContext;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.log.VersionVectorStore;
@@ -213,6 +217,10 @@ class BadInputIT {
                 new InetSocketAddress(proxy.getHost(), proxy.getPort()),
                 0),
             new MembershipState(2, topology, MembershipState.Saved.EMPTY),
+            new RouteContext(
+                new RouteTable(2, () -> topology),
+                RouteDelays.DEFAULT,
+                () -> new OfficeState(false, true, false, VersionVector.EMPTY)),
             link -> {
               Arrays.stream(frames).forEach(link::send);
               return listener;

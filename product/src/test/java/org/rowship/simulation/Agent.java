@@ -58,6 +58,7 @@ final class Agent implements OfficeProgress {
   private final List<QueuedTask> tasks = new ArrayList<>();
   private Topology storedTopology;
   private Topology topology;
+  private int fallbackId = Office.NONE;
 
   private record QueuedTask(String name, TaskGroup.Task task) {}
 
@@ -207,10 +208,25 @@ final class Agent implements OfficeProgress {
     }
   }
 
+  /** Stands in for route selection, with any candidate at any time. */
+  void selectRandomUplink() {
+    if (hasRows() && getParentId() != Office.NONE) {
+      fallbackId = environment.pickItem(topology.getCandidateIds(getOfficeId()));
+    }
+  }
+
+  void selectParent() {
+    fallbackId = Office.NONE;
+  }
+
+  int getSelectedUplinkId() {
+    return topology.getFallbackIds(getOfficeId()).contains(fallbackId) ? fallbackId : getParentId();
+  }
+
   /** Overrides the stored parent, for an office that has missed its own move. */
   void setParentId(int parentId) {
     topology =
-        new Topology(
+        storedTopology.withOffices(
             storedTopology.offices().stream()
                 .map(office -> office.id() == getOfficeId() ? office.withParent(parentId) : office)
                 .toList());

@@ -28,7 +28,7 @@ record AntiEntropy(Agent agent, Network network) {
     }
     reassignRequests(store);
     boolean hasEnded = false;
-    for (int peerId : agent.getNeighborIds()) {
+    for (int peerId : agent.getCandidateNeighborIds()) {
       if (!store.findRequests(peerId).isEmpty() && isComparable(network.getAgent(peerId))) {
         hasEnded |= tryCompleteRequests(store, peerId);
       }
@@ -37,7 +37,7 @@ record AntiEntropy(Agent agent, Network network) {
   }
 
   private void reassignRequests(FakeHistoryStore store) {
-    List<Integer> neighborIds = agent.getNeighborIds();
+    List<Integer> neighborIds = agent.getCandidateNeighborIds();
     new TreeMap<>(agent.server.getDisk().requests)
         .forEach(
             (id, request) -> {
@@ -50,7 +50,10 @@ record AntiEntropy(Agent agent, Network network) {
   private boolean isComparable(Agent peer) {
     return network.isReachable(agent.getOfficeId(), peer.getOfficeId())
         && peer.hasRows()
-        && !agent.peers.getUnmergedNeighborIds().contains(peer.getOfficeId())
+        && !agent
+            .peers
+            .getUnmergedNeighborIds()
+            .contains(agent.getRoute().getNextHopId(peer.getOfficeId()))
         && agent
             .server
             .getDisk()

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.rowship.core.codec.Encoder;
+import org.rowship.core.route.DetourReports;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
@@ -42,6 +44,7 @@ final class LinkEnd implements Link {
 
   private final RangeSet<ChangeId> receivedIds = TreeRangeSet.create();
   private final Set<Long> sentPayloadIds = new HashSet<>();
+  private Map<Integer, Integer> reportedDetours = Map.of();
   private LinkEnd remote;
   private boolean hasSentHello;
   private boolean hasAcceptedHello;
@@ -67,6 +70,17 @@ final class LinkEnd implements Link {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  DetourReports.Report getReport() {
+    return new DetourReports.Report(peerId, peerId > local.getOfficeId(), reportedDetours);
+  }
+
+  /** Returns whether the peer has learned something new. */
+  boolean sendDetours(Map<Integer, Integer> detours) {
+    boolean isNew = !detours.equals(remote.reportedDetours);
+    remote.reportedDetours = detours;
+    return isNew;
   }
 
   boolean isEstablished() {
@@ -177,8 +191,7 @@ final class LinkEnd implements Link {
     for (Message message : deliveredMessages) {
       if (message instanceof Message.SegmentData data) {
         receivedIds.addAll(collectIds(data.segment()));
-      } else if (message instanceof Message.Progress
-          && local.getTopology().getParentId(local.getOfficeId()) == peerId) {
+      } else if (message instanceof Message.Progress && local.getRoute().getUplinkId() == peerId) {
         environment
             .history()
             .checkConfirmation(

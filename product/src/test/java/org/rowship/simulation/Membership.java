@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.topology.FallbackRow;
+import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
@@ -24,6 +26,8 @@ final class Membership {
   private final List<Office> initialOffices = new ArrayList<>();
   private final Map<ChangeId, OfficeMove> moves = new LinkedHashMap<>();
 
+  private Fallbacks fallbacks = Fallbacks.NONE;
+
   Membership(int officeCount, Random random) {
     for (int id = HEAD_ID; id <= officeCount; id++) {
       initialOffices.add(
@@ -31,9 +35,22 @@ final class Membership {
               id,
               "office" + id,
               id == HEAD_ID ? Office.NONE : random.nextInt(HEAD_ID, id),
-              null,
+              "office" + id + ":1",
               false));
     }
+  }
+
+  /** Gives each office up to two fallbacks. Their IDs are below its own, like its parent's. */
+  void assignFallbacks(Random random) {
+    List<FallbackRow> rows = new ArrayList<>();
+    for (int id = HEAD_ID + 1; id <= initialOffices.size(); id++) {
+      rows.add(FallbackRow.ofList(id, random.ints(2, HEAD_ID, id).distinct().boxed().toList()));
+    }
+    fallbacks = new Fallbacks(rows);
+  }
+
+  boolean hasFallbacks() {
+    return !fallbacks.equals(Fallbacks.NONE);
   }
 
   Topology readTopology(Disk disk) {
@@ -43,7 +60,7 @@ final class Membership {
       offices.add(
           row == null ? office : office.withParent(moves.get(row.winner().id()).newParentId()));
     }
-    return new Topology(offices);
+    return new Topology(offices, fallbacks);
   }
 
   List<OfficeMove> readMoves(Disk disk) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.rowship.core.route.DetourReports;
 import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.topology.Office;
@@ -74,7 +75,7 @@ final class Network {
   boolean isReachable(int fromId, int toId) {
     int officeId = fromId;
     for (int hopCount = 0; hopCount < agents.size() && officeId != toId; hopCount++) {
-      int nextId = getAgent(officeId).getTopology().getNextHopId(officeId, toId);
+      int nextId = getAgent(officeId).getRoute().getNextHopId(toId);
       if (getLinkEnds(officeId).stream()
           .noneMatch(end -> end.getPeerId() == nextId && end.isEstablished())) {
         return false;
@@ -104,7 +105,7 @@ final class Network {
       return;
     }
     offlineIds.add(officeId);
-    int parentId = getAgent(officeId).getParentId();
+    int parentId = getAgent(officeId).getSelectedUplinkId();
     getLinkEnds(officeId).stream()
         .filter(end -> end.getPeerId() == parentId)
         .forEach(end -> end.close("the link is cut"));
@@ -117,35 +118,66 @@ final class Network {
         .forEach(end -> end.close("the agent has stopped"));
   }
 
-  /** Closes the links to former neighbors, and dials the parent if there is no link to it. */
+  /** Closes the links to former neighbors, and dials the uplink if there is no link to it. */
   void updateLinks(Agent agent) {
     int officeId = agent.getOfficeId();
     agent.refreshTopology();
+    int uplinkId = agent.getSelectedUplinkId();
     for (LinkEnd end : getLinkEnds(officeId)) {
-      if (!agent.getTopology().getNeighborIds(officeId).contains(end.getPeerId())) {
+      int peerId = end.getPeerId();
+      if (peerId < officeId
+          ? peerId != uplinkId
+          : !agent.getTopology().getCandidateIds(peerId).contains(officeId)) {
         end.close("the peer is no longer a neighbor");
       }
     }
-    int parentId = agent.getTopology().getParentId(officeId);
-    if (parentId != Office.NONE
+    updateRoute(agent);
+    if (uplinkId != Office.NONE
         && !offlineIds.contains(officeId)
-        && !agent.getConnectedIds().contains(parentId)
-        && !tryDialParent(agent, parentId)) {
+        && !agent.getConnectedIds().contains(uplinkId)
+        && !tryDialUplink(agent, uplinkId)) {
       // An office that has missed its move finds the parent that the head office has assigned.
-      tryDialParent(agent, getAgent(Membership.HEAD_ID).getTopology().getParentId(officeId));
+      int parentId = getAgent(Membership.HEAD_ID).getTopology().getParentId(officeId);
+      if (getAgent(parentId).getTopology().getParentId(officeId) == parentId) {
+        agent.setParentId(parentId);
+        agent.selectParent();
+        tryDialUplink(agent, parentId);
+      }
     }
   }
 
-  private boolean tryDialParent(Agent child, int parentId) {
+  /** A report of detours precedes the data on each link, so it takes no time here. */
+  private void updateRoute(Agent agent) {
+    if (!environment.membership().hasFallbacks()) {
+      return;
+    }
+    List<LinkEnd> ends = getLinkEnds(agent.getOfficeId());
+    DetourReports reports =
+        new DetourReports(
+            agent.getOfficeId(),
+            agent.getSelectedUplinkId(),
+            agent.getTopology(),
+            ends.stream().map(LinkEnd::getReport).toList());
+    agent.routes.setUplinks(reports.collectAll());
+    agent.historyGuard.checkRoute();
+    for (LinkEnd end : ends) {
+      if (end.sendDetours(reports.collectExcept(end.getPeerId()))) {
+        updateRoute(getAgent(end.getPeerId()));
+      }
+    }
+  }
+
+  private boolean tryDialUplink(Agent child, int parentId) {
     Agent parent = getAgent(parentId);
-    if (parent.getTopology().getParentId(child.getOfficeId()) != parentId) {
+    if (!parent.getTopology().getCandidateIds(child.getOfficeId()).contains(parentId)) {
       return false;
     }
     getLinkEnds(parentId).stream()
         .filter(end -> end.getPeerId() == child.getOfficeId())
         .forEach(end -> end.close("a new link replaces this one"));
-    child.setParentId(parentId);
     linkEnds.addAll(LinkEnd.connect(child, parent));
+    updateRoute(child);
+    updateRoute(parent);
     return true;
   }
 }

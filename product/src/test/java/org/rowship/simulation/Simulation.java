@@ -61,6 +61,12 @@ final class Simulation {
     accounts = new AccountWorkload(environment);
   }
 
+  /** Lets each office switch to any of its candidates at any step, beside the schedule's faults. */
+  Simulation withFailover() {
+    environment.membership().assignFallbacks(random);
+    return this;
+  }
+
   Trace run() throws Exception {
     try {
       startOffices();
@@ -100,11 +106,7 @@ final class Simulation {
       healNetwork();
       environment.trace().events.clear();
       for (int round = 1; round <= LEAF_MOVE_COUNT * ROUNDS_PER_LEAF_MOVE; round++) {
-        environment.ticker().advanceMillis(HEALING_ROUND_MILLIS);
-        for (Agent agent : network.getAgents()) {
-          writeShipment(agent);
-          runRound(agent);
-        }
+        runTrafficRound();
         if (round % ROUNDS_PER_LEAF_MOVE == 0) {
           failures.moveOffice(officeCount);
         }
@@ -113,6 +115,35 @@ final class Simulation {
       return environment.trace();
     } finally {
       closeLinks();
+    }
+  }
+
+  /** Like {@link #runLeafMoves}, but each office switches its uplink in turn. */
+  Trace runSwitches() throws Exception {
+    try {
+      startOffices();
+      healNetwork();
+      environment.trace().events.clear();
+      for (Agent switching : network.getAgents()) {
+        for (int round = 1; round <= LEAF_MOVE_COUNT * ROUNDS_PER_LEAF_MOVE; round++) {
+          runTrafficRound();
+          if (round % ROUNDS_PER_LEAF_MOVE == 0) {
+            switching.selectRandomUplink();
+          }
+        }
+      }
+      checkHealedNetwork(healNetwork());
+      return environment.trace();
+    } finally {
+      closeLinks();
+    }
+  }
+
+  private void runTrafficRound() throws Exception {
+    environment.ticker().advanceMillis(HEALING_ROUND_MILLIS);
+    for (Agent agent : network.getAgents()) {
+      writeShipment(agent);
+      runRound(agent);
     }
   }
 
@@ -188,7 +219,9 @@ final class Simulation {
 
   private void runStep(Agent agent) throws Exception {
     Agent head = network.getAgent(Membership.HEAD_ID);
-    if (schedule == Schedule.MOVES && environment.isOneIn(3)) {
+    if (environment.membership().hasFallbacks() && environment.isOneIn(failureInterval)) {
+      agent.selectRandomUplink();
+    } else if (schedule == Schedule.MOVES && environment.isOneIn(3)) {
       failures.injectLosslessFailure(agent);
     } else if (schedule != Schedule.MOVES && environment.isOneIn(failureInterval)) {
       failures.injectFailure(schedule == Schedule.MERGES && !environment.isOneIn(3) ? head : agent);

@@ -146,7 +146,8 @@ class RestoredCopyIT {
             OfficeSettings.parseAddress("127.0.0.1:" + PortRange.reservePorts(1)),
             settings.socksProxy(),
             null,
-            null),
+            null,
+            settings.routeDelays()),
         original.getNetwork());
   }
 }

@@ -124,7 +124,12 @@ final class Engine implements Replication {
                   connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin));
     }
     apply.start();
-    LinkManager manager = new LinkManager(getLinkConfig(office.directory), office.topology, peers);
+    LinkManager manager =
+        new LinkManager(
+            getLinkConfig(office.directory),
+            office.topology,
+            RouteWiring.start(office, peers, historyGuard),
+            peers);
     tasks.<AutoCloseable>register(() -> manager.closeAfterFailure(tasks.getCloseCause()));
     links.complete(manager);
     LogWiring.start(office, peers);

@@ -8,7 +8,6 @@ import org.rowship.coordination.membership.RetirementRepair;
 import org.rowship.coordination.recovery.PostgresHistoryStore;
 import org.rowship.coordination.recovery.SampleArchive;
 import org.rowship.core.route.Route;
-import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
 import org.rowship.storage.catalog.IndexFunctions;
@@ -38,11 +37,8 @@ final class LogWiring {
         "log-flusher",
         OfficeContext.REFRESH_INTERVAL,
         () -> office.flusher.run(() -> office.pool.run(LogFlusher::flushWal)));
-    // Losing the claim, or a server that has stopped answering, fails the session.
     office.tasks.startPeriodic(
-        "claim-check",
-        OfficeContext.REFRESH_INTERVAL,
-        () -> Sql.queryBoolean(office.claimConnection, "SELECT true"));
+        "claim-check", OfficeContext.REFRESH_INTERVAL, office.claimCheck::run);
   }
 
   static void start(OfficeContext office, Peers peers) {

@@ -46,6 +46,7 @@ final class OfficeContext {
   /** Accepts connections only while the claim lasts. */
   final Database database;
 
+  final ClaimCheck claimCheck;
   final ConnectionPool pool;
   final JobScheduler scheduler;
   final MembershipKeeper membership;
@@ -68,6 +69,7 @@ final class OfficeContext {
     claimConnection = directory.getDatabase().connect(tasks);
     origin = DatabaseClaim.acquire(claimConnection, officeId);
     database = directory.getDatabase().bindTo(claimConnection);
+    claimCheck = new ClaimCheck(claimConnection);
     pool = new ConnectionPool(database, tasks);
     scheduler = new JobScheduler(pool, tasks);
     LocationGuard.checkLocation(directory, claimConnection);

@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.app.setup.OfficeSetup;
 import org.rowship.app.setup.ServerPreparation;
+import org.rowship.core.route.RouteDelays;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
@@ -107,7 +108,8 @@ final class SetupOptions {
         adminListen != null ? adminListen : defaults.adminListen(),
         defaults.socksProxy(),
         defaults.bandwidthMbitS(),
-        defaults.clusterDirectory());
+        defaults.clusterDirectory(),
+        defaults.routeDelays());
   }
 
   private OfficeSettings createDefaults(NetworkConfig network, Office office) {
@@ -130,6 +132,7 @@ final class SetupOptions {
         OfficeSettings.parseAddress(OfficeSettings.DEFAULT_ADMIN_LISTEN),
         null,
         null,
-        null);
+        null,
+        RouteDelays.DEFAULT);
   }
 }

@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.rowship.core.route.RouteStatus;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.ParentSearch;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link ParentSearch} while the head office is unreachable. The known parent is dialed
- * all the while.
+ * all the while. An office with a working fallback rarely searches: the head office is then down,
+ * or the fallback delivers the move.
  */
 public final class ParentFinder {
   public static final Endpoint<Boolean, Boolean> PING =
@@ -37,6 +39,7 @@ public final class ParentFinder {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(3);
   private static final Duration PING_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration INTERVAL_WITH_FALLBACK = Duration.ofMinutes(5);
   private static final int MAX_INTERVAL_FACTOR = 10;
 
   private final Replication replication;
@@ -83,14 +86,24 @@ public final class ParentFinder {
 
   /** Runs until the thread is interrupted. At the head office, it returns at once. */
   public void run() throws InterruptedException {
+    Deadline nextSearch = Deadline.after(INTERVAL_WITH_FALLBACK);
     while (replication.getParentId() != Office.NONE) {
       Thread.sleep(MIN_INTERVAL.toMillis() * Math.min(MAX_INTERVAL_FACTOR, 1 + searchCount / 10));
       if (isHeadReachable()) {
         searchCount = 0;
+      } else if (hasWorkingFallback() && !nextSearch.isExpired()) {
+        continue;
       } else {
         searchParent();
       }
+      nextSearch = Deadline.after(INTERVAL_WITH_FALLBACK);
     }
+  }
+
+  private boolean hasWorkingFallback() {
+    return replication.getRouteStatus().candidates().stream()
+        .skip(1)
+        .anyMatch(fallback -> fallback.state() == RouteStatus.State.READY);
   }
 
   private boolean isHeadReachable() throws InterruptedException {

@@ -112,10 +112,7 @@ final class MigrationExchange {
 
   private synchronized Reply receiveOffer(Connection connection, int senderId, Offer offer)
       throws SQLException {
-    if (!replication
-        .getTopology()
-        .getCandidateNeighborIds(replication.getOfficeId())
-        .contains(senderId)) {
+    if (!replication.getCandidateNeighborIds().contains(senderId)) {
       throw new IllegalArgumentException("office " + senderId + " is not a neighbor");
     }
     int lastVersion = MigrationStore.readLastVersion(connection);

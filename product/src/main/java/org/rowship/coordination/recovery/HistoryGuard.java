@@ -2,6 +2,7 @@ package org.rowship.coordination.recovery;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.topology.Office;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
@@ -42,6 +44,7 @@ public final class HistoryGuard implements HistoryCheck {
   private final PendingSamples pendingSamples;
   private final PendingClaims pendingClaims;
   private final LinkBaselines baselines;
+  private final DetouredChanges detoured;
   private final StagedRowProof stagedRowProof;
 
   /** The result of {@code capture} completes once the log has each earlier local commit. */
@@ -58,6 +61,7 @@ public final class HistoryGuard implements HistoryCheck {
     relayed = new RelayedHistory(context);
     pendingSamples = new PendingSamples(log);
     baselines = new LinkBaselines(context);
+    detoured = new DetouredChanges(context);
     pendingClaims = new PendingClaims(context, baselines);
     stagedRowProof = new StagedRowProof(context, samples);
   }
@@ -66,6 +70,11 @@ public final class HistoryGuard implements HistoryCheck {
   public List<History.Sample> findSamples(int channel, VersionVector candidates)
       throws SQLException {
     return samples.findLoggedSamples(channel, candidates);
+  }
+
+  /** Must be called several times a second, to notice each use of a fallback. */
+  public void checkRoute() {
+    detoured.checkRoute();
   }
 
   /** Must succeed before the rows that were staged for {@code peerId} are published. */
@@ -127,6 +136,7 @@ public final class HistoryGuard implements HistoryCheck {
     boolean hasMove = !movedIds.isEmpty();
     VersionVector claimed =
         hello.logged().union(hello.history().pendingClaims()).filterOffice(officeId);
+    detoured.recordHello(hello);
     pendingSamples.recordHello(peerId, hello);
     HistoryProof proof = checkOwnHistory(peerId, hello, claimed, mark);
     recordClaims(peerId, hello, hasMove);
@@ -309,7 +319,13 @@ public final class HistoryGuard implements HistoryCheck {
   }
 
   private List<Integer> readUnacknowledgedMoves(int peerId) throws SQLException {
-    return stores.call(store -> store.readMovedOfficeIds(marks.getAcknowledged(peerId)));
+    List<Integer> movedIds =
+        new ArrayList<>(
+            stores.call(store -> store.readMovedOfficeIds(marks.getAcknowledged(peerId))));
+    if (detoured.isUnacknowledgedBy(peerId)) {
+      movedIds.addAll(List.of(Office.NONE, officeId));
+    }
+    return movedIds;
   }
 
   private void haltOffice(Halt.Kind kind, String message, int peerId, Mark mark)

@@ -112,7 +112,7 @@ public final class AntiEntropy {
         connections.call(
             connection ->
                 new ComparisonStore(connection)
-                    .hasUrgentWork(replication.getRoute().getAllNeighborIds()));
+                    .hasUrgentWork(replication.getCandidateNeighborIds()));
     if (isPending) {
       waiterDeadline = Deadline.after(WAITER_TIMEOUT);
       signal.notifyWaiter();
@@ -143,12 +143,13 @@ public final class AntiEntropy {
 
   private List<ComparisonStore.Neighbor> readNeighbors(ComparisonStore store) throws SQLException {
     Topology topology = replication.getTopology();
-    List<Integer> neighborIds = replication.getRoute().getAllNeighborIds();
+    List<Integer> neighborIds = replication.getCandidateNeighborIds();
     if (replication.hasRows() && !neighborIds.equals(knownNeighborIds)) {
       store.reassignRequests(neighborIds);
       knownNeighborIds = neighborIds;
     }
     // The comparisons follow the configured tree, so that a failover starts no scan of the tables.
+    // A request for another candidate stays with it, and is served over the route.
     List<Integer> treeNeighborIds = replication.getNeighborIds();
     List<ComparisonStore.Neighbor> neighbors =
         store.readNeighbors(neighborIds, replication.getParentId()).stream()

@@ -1,5 +1,6 @@
 package org.rowship.platform.config;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.route.RouteDelays;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.FormatVersion;
 
@@ -19,7 +21,7 @@ import org.rowship.core.version.FormatVersion;
  *
  * @param listen where the agent accepts its children; null if it accepts none
  * @param adminListen the loopback address of the agent's administration endpoint
- * @param socksProxy the SOCKS5 proxy through which the agent dials its parent
+ * @param socksProxy the SOCKS5 proxy through which the agent dials its parent and its fallbacks
  * @param bandwidthMbitS the cap of each of the office's links, in each direction
  * @param clusterDirectory the local cluster that this office belongs to
  */
@@ -31,7 +33,8 @@ public record OfficeSettings(
     HostAndPort adminListen,
     @Nullable HostAndPort socksProxy,
     @Nullable Double bandwidthMbitS,
-    @Nullable Path clusterDirectory) {
+    @Nullable Path clusterDirectory,
+    RouteDelays routeDelays) {
   public static final String DEFAULT_ADMIN_LISTEN = "127.0.0.1:7481";
   private static final Pattern FORMAT_ENTRY =
       Pattern.compile("(?m)^([^#\\n]*\\bformat[\"']?\\s*:\\s*[\"']?)\\d+\\b");
@@ -45,7 +48,15 @@ public record OfficeSettings(
 
   public OfficeSettings withDatabaseUrl(String url) {
     return new OfficeSettings(
-        name, id, url, listen, adminListen, socksProxy, bandwidthMbitS, clusterDirectory);
+        name,
+        id,
+        url,
+        listen,
+        adminListen,
+        socksProxy,
+        bandwidthMbitS,
+        clusterDirectory,
+        routeDelays);
   }
 
   /** Parses {@code host:port}. */
@@ -64,8 +75,8 @@ public record OfficeSettings(
       throw root.createValueError(
           "format", "at most " + FormatVersion.CURRENT + " for Rowship " + FormatVersion.RELEASE);
     }
-    root.checkKeys(
-        List.of(
+    List<String> keys =
+        Lists.newArrayList(
             "format",
             "name",
             "id",
@@ -74,7 +85,11 @@ public record OfficeSettings(
             "admin_listen",
             "socks_proxy",
             "bandwidth_mbit_s",
-            "cluster_directory"));
+            "cluster_directory");
+    if (UnreleasedFeature.FAILOVER.isEnabled()) {
+      keys.addAll(List.of("failover_delay", "failback_delay"));
+    }
+    root.checkKeys(keys);
     root.checkDatabaseUrl("database");
     HostAndPort adminListen =
         Objects.requireNonNullElse(
@@ -91,10 +106,13 @@ public record OfficeSettings(
         adminListen,
         root.findAddress("socks_proxy"),
         root.findPositiveNumber("bandwidth_mbit_s"),
-        clusterDirectory == null ? null : file.resolveSibling(clusterDirectory).normalize());
+        clusterDirectory == null ? null : file.resolveSibling(clusterDirectory).normalize(),
+        new RouteDelays(
+            root.getDuration("failover_delay", RouteDelays.DEFAULT.failover()),
+            root.getDuration("failback_delay", RouteDelays.DEFAULT.failback())));
   }
 
-  /** All formats have the same keys, so the rest of the text stays, with its comments. */
+  /** No format has removed a key, so the rest of the text stays, with its comments. */
   static void upgradeFile(Path file) throws IOException {
     if (YamlMapping.read(file).getInteger("format", FormatVersion.OLDEST, Integer.MAX_VALUE)
         < FormatVersion.CURRENT) {
@@ -117,6 +135,10 @@ public record OfficeSettings(
     root.put("socks_proxy", Objects.toString(socksProxy, null));
     root.put("bandwidth_mbit_s", bandwidthMbitS);
     root.put("cluster_directory", Objects.toString(clusterDirectory, null));
+    if (!routeDelays.equals(RouteDelays.DEFAULT)) {
+      root.put("failover_delay", routeDelays.failover().toMillis() / 1000.0 + "s");
+      root.put("failback_delay", routeDelays.failback().toMillis() / 1000.0 + "s");
+    }
     root.values().removeIf(Objects::isNull);
     PrivateFiles.writeYaml(file, root);
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Database;
+import org.rowship.platform.text.Durations;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.composer.Composer;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -167,6 +169,14 @@ final class YamlMapping {
     Double value = Doubles.tryParse(getString(key));
     if (value == null || !Double.isFinite(value) || value <= 0) {
       throw createValueError(key, "a number above 0");
+    }
+    return value;
+  }
+
+  Duration getDuration(String key, Duration defaultValue) {
+    Duration value = findString(key) == null ? defaultValue : Durations.tryParse(getString(key));
+    if (value == null) {
+      throw createValueError(key, Durations.EXPECTED_FORM);
     }
     return value;
   }

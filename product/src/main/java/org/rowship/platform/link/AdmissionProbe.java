@@ -22,7 +22,9 @@ public final class AdmissionProbe {
       DataInputStream input = new DataInputStream(tls.getInputStream());
       int payloadLength = input.readInt() - 1;
       byte type = input.readByte();
-      if (Frames.isClose(type) && payloadLength >= 0 && payloadLength <= Link.MAX_FRAME_BYTES) {
+      if ((Frames.isClose(type) || type == Frames.REFERRAL)
+          && payloadLength >= 0
+          && payloadLength <= Link.MAX_FRAME_BYTES) {
         CloseReason reason =
             Frames.decodeClose(type, Unpooled.wrappedBuffer(input.readNBytes(payloadLength)));
         return new Answer(false, reason.findReferral());

@@ -1,29 +1,33 @@
 package org.rowship.platform.link;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.CloseReason;
 
 /**
- * Tells a child that reconnects from a second agent of that child. While the child's link is
- * responsive, a new attempt gets no hello: either the link ends, or its agent answers a ping and
- * the attempt is refused. Received bytes alone are no proof, because a socket drains after its
- * process has ended. Runs on the event loop.
+ * Tells a child that reconnects from a second agent of that child. While the child's connection is
+ * responsive, open or idle, a new attempt gets no hello: either the connection ends, or its agent
+ * answers a ping and the attempt is refused. Received bytes alone are no proof, because a socket
+ * drains after its process has ended. Runs on the event loop.
  */
 final class CloneCheck {
 
-  private final IntFunction<@Nullable Connection> linksByPeerId;
+  private final IntFunction<@Nullable Connection> acceptedByPeerId;
   private final Map<Connection, CompletableFuture<Long>> pingsByAttempt = new HashMap<>();
   private volatile @Nullable CloneHandler handler;
   private boolean hasOpenedParentLink;
-  private boolean outranksConnectedAgent;
 
-  CloneCheck(IntFunction<@Nullable Connection> linksByPeerId) {
-    this.linksByPeerId = linksByPeerId;
+  /** The candidates to which an agent with a lower priority is connected. */
+  private final Set<Integer> outrankedPeerIds = new HashSet<>();
+
+  CloneCheck(IntFunction<@Nullable Connection> acceptedByPeerId) {
+    this.acceptedByPeerId = acceptedByPeerId;
   }
 
   void setHandler(CloneHandler handler) {
@@ -33,9 +37,9 @@ final class CloneCheck {
   /** Sends the hello to the authenticated child of {@code attempt}, refuses it, or defers both. */
   void decideAttempt(Connection attempt) {
     CloneHandler current = handler;
-    Connection link = linksByPeerId.apply(attempt.getPeerId());
+    Connection link = acceptedByPeerId.apply(attempt.getPeerId());
     CompletableFuture<Long> ping = pingsByAttempt.remove(attempt);
-    if (attempt.isClosed() || attempt.isOpen()) {
+    if (attempt.isClosed() || attempt.isEstablished()) {
       return;
     }
     if (current == null || link == null || !link.isResponsive()) {
@@ -43,9 +47,22 @@ final class CloneCheck {
     } else if (ping != null && !ping.isDone()) {
       pingsByAttempt.put(attempt, ping);
     } else if (ping == null || ping.isCompletedExceptionally()) {
-      pingsByAttempt.put(attempt, current.requestPriority(attempt.getPeerId()));
+      pingsByAttempt.put(attempt, requestPriority(link, current));
     } else {
       attempt.closeNow(CloseReason.ofClone(ping.join()));
+    }
+  }
+
+  private static CompletableFuture<Long> requestPriority(Connection link, CloneHandler handler) {
+    return link.hasFormat4()
+        ? link.getRouteFrames().requestPriority()
+        : handler.requestPriority(link.getPeerId());
+  }
+
+  void answerPing(Connection connection) {
+    CloneHandler current = handler;
+    if (current != null) {
+      connection.getRouteFrames().answerPing(current.priority());
     }
   }
 
@@ -53,11 +70,9 @@ final class CloneCheck {
     List.copyOf(pingsByAttempt.keySet()).forEach(this::decideAttempt);
   }
 
-  /** A child's hello replaces the connected agent's link, if it comes before the parent's. */
   void startDialedAttempt(Connection attempt) {
-    if (outranksConnectedAgent) {
-      outranksConnectedAgent = false;
-      attempt.sendHello();
+    if (outrankedPeerIds.remove(attempt.getPeerId())) {
+      attempt.answerEarly();
     }
   }
 
@@ -67,15 +82,16 @@ final class CloneCheck {
 
   /**
    * An agent that has had a link may have answered the ping itself, and ignores an equal priority.
+   * So does one that a fallback refuses, or two copies that start together could both halt.
    */
-  void checkCloseReason(Connection attempt, CloseReason reason) {
+  void checkCloseReason(Connection attempt, CloseReason reason, boolean isParent) {
     CloneHandler current = handler;
     if (current == null || reason.kind() != CloseReason.Kind.CLONE || !attempt.isDialed()) {
       return;
     }
     if (current.priority() > reason.priority()) {
-      outranksConnectedAgent = true;
-    } else if (current.priority() < reason.priority() || !hasOpenedParentLink) {
+      outrankedPeerIds.add(attempt.getPeerId());
+    } else if (current.priority() < reason.priority() || (isParent && !hasOpenedParentLink)) {
       current.onRefusal(attempt.getPeerId());
     }
   }

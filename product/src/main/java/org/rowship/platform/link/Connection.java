@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.route.Advertisement;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeKey;
@@ -31,8 +32,9 @@ import org.rowship.platform.pki.Certificates;
 
 /**
  * One TCP connection, from the TLS handshake to its end. The parent says hello first. The child
- * answers on only one of its concurrent attempts, and that one becomes the link. Everything but the
- * methods of {@link Link} runs on the event loop.
+ * answers on only one of its concurrent attempts, which establishes that connection. It stays idle
+ * until the child selects the parent as its uplink and says hello, which opens the link. Everything
+ * but the methods of {@link Link} runs on the event loop.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements Link {
   static final String CLOSED_BY_PEER = "closed by the peer: ";
@@ -50,6 +52,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private final long startNanos = System.nanoTime();
   private final Queue<byte[]> outgoingFrames = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+  private final RouteFrames routeFrames = new RouteFrames(this::writeFrame);
   private volatile int peerId;
   private volatile boolean isClosed;
   private @Nullable LinkListener listener;
@@ -58,6 +61,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private boolean isAuthenticated;
   private boolean hasFormat4;
   private boolean hasSentHello;
+  private boolean hasReceivedHello;
+  private boolean isEstablished;
+  private long peerBytesPerSecond;
   private boolean isPeerStalled;
   private boolean hasReportedStall;
   private long lastWriteNanos = startNanos;
@@ -132,6 +138,20 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     return listener != null && !isClosed;
   }
 
+  /** Returns whether it is idle or open. */
+  boolean isEstablished() {
+    return isEstablished && !isClosed;
+  }
+
+  /** Returns whether the peer has answered, and the attempt has ended nevertheless. */
+  boolean isRefused() {
+    return isClosed && !isEstablished && isAuthenticated;
+  }
+
+  RouteFrames getRouteFrames() {
+    return routeFrames;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -157,7 +177,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   /** Enforces the timeouts and sends a heartbeat if one is due. */
   void checkLiveness() {
     long now = System.nanoTime();
-    if (!isOpen()) {
+    if (!isEstablished()) {
       if (now - startNanos > HANDSHAKE_TIMEOUT.toNanos()) {
         closeNow("handshake timed out after " + HANDSHAKE_TIMEOUT.toSeconds() + " s");
       }
@@ -197,10 +217,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     int certifiedId = peerKey.officeId();
     if (isDialed && certifiedId != peerId) {
       closeNow(
-          "the parent's address is served by office "
-              + certifiedId
-              + ", expected office "
-              + peerId);
+          "the dialed address is served by office " + certifiedId + ", expected office " + peerId);
       return;
     }
     peerId = certifiedId;
@@ -231,7 +248,20 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   void sendHello() {
     if (!hasSentHello) {
       hasSentHello = true;
+      CloseReason referral = isDialed || !hasFormat4 ? null : registry.findReferral(peerId);
+      if (referral != null) {
+        writeFrame(Frames.encodeFrame(Frames.REFERRAL, Json.encode(referral)));
+      }
       writeFrame(Frames.encodeHello(maxBytesPerSecond));
+    }
+  }
+
+  /** Answers before the parent's hello, which replaces the connection of another agent. */
+  void answerEarly() {
+    if (hasFormat4) {
+      routeFrames.sendAdvertisement(Advertisement.EMPTY);
+    } else {
+      sendHello();
     }
   }
 
@@ -246,20 +276,43 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       registry.recordPeerRefusal(this, reason);
       finishClose(reason.withText(CLOSED_BY_PEER + reason.text()));
       closeChannel();
-    } else if (listener == null && type == Frames.HELLO) {
-      openLink(Frames.decodeHello(frame));
+    } else if (!hasReceivedHello && type == Frames.HELLO) {
+      peerBytesPerSecond = Frames.decodeHello(frame);
+      hasReceivedHello = true;
+      if (tryEstablish() && (!isDialed || !hasFormat4)) {
+        openLink();
+      }
+      registry.requestRouteUpdate();
     } else if (hasFormat4 && type == Frames.REVOCATIONS) {
       registry.recordRevocations(this, Json.decode(ByteBufUtil.getBytes(frame), Revocations.class));
     } else if (listener != null && type == Frames.DATA) {
       listener.onFrame(ByteBufUtil.getBytes(frame));
-    } else if (listener != null && (type == Frames.HEARTBEAT || type == Frames.STALLED)) {
+    } else if (isEstablished && (type == Frames.HEARTBEAT || type == Frames.STALLED)) {
       isPeerStalled = type == Frames.STALLED;
-    } else {
+    } else if (hasFormat4
+        && (isEstablished || (!isDialed && type == Frames.ADVERTISEMENT))
+        && routeFrames.tryReadFrame(type, frame)) {
+      if (tryEstablish()) {
+        registry.requestRouteUpdate();
+      }
+    } else if (!(isDialed && type == Frames.REFERRAL)) {
       closeNow("malformed frame: unexpected type " + type);
     }
   }
 
-  private void openLink(long peerBytesPerSecond) {
+  private boolean tryEstablish() {
+    if (!isEstablished && registry.checkAdmission(this)) {
+      if (!isDialed) {
+        sendHello();
+      }
+      isEstablished = true;
+      registry.establishConnection(this);
+    }
+    return isEstablished();
+  }
+
+  /** The connection must be established, and have the peer's hello. */
+  void openLink() {
     if (!registry.checkAdmission(this)) {
       return;
     }
@@ -271,7 +324,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     if (cap > 0) {
       channel.pipeline().addFirst(new BandwidthLimiter(channel, cap));
     }
-    listener = registry.openLink(this);
+    try {
+      listener = registry.openLink(this);
+    } catch (RuntimeException e) {
+      closeNow(describeFailure(e));
+    }
     registry.sendRevocations();
   }
 
@@ -321,6 +378,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private void finishClose(CloseReason reason) {
     if (!isClosed) {
       isClosed = true;
+      routeFrames.close();
       registry.removeConnection(this, reason);
       if (listener != null) {
         listener.onClose(reason.text());

@@ -43,6 +43,27 @@ final class Frames {
   static final byte REVOCATIONS = 8;
 
   /**
+   * After {@link #APPLICATION_PROTOCOL}: the sender's {@code Advertisement} in JSON. A child's
+   * first one establishes the connection, which stays idle until the child's {@link #HELLO}.
+   */
+  static final byte ADVERTISEMENT = 9;
+
+  /** What the sender has flushed since its last such frame, as an encoded version vector. */
+  static final byte FLUSHED = 10;
+
+  /** Asks the agent on an idle connection for a {@link #PONG}. */
+  static final byte PING = 11;
+
+  /** The sender's 64-bit clone priority. */
+  static final byte PONG = 12;
+
+  /**
+   * Precedes the {@link #HELLO} of a fallback, so that an {@link AdmissionProbe} does not take it
+   * for the parent: a {@link CloseReason} in JSON, which names the parent.
+   */
+  static final byte REFERRAL = 13;
+
+  /**
    * Both sides name it in the TLS handshake (ALPN) from format 4, so each knows the other's frames
    * before the first refusal. Release 0.3.0 ignores it.
    */
@@ -132,7 +153,7 @@ final class Frames {
 
   static CloseReason decodeClose(byte type, ByteBuf payload) {
     String content = payload.toString(StandardCharsets.UTF_8);
-    if (type != TYPED_CLOSE) {
+    if (type == CLOSE) {
       return Format3CloseText.parseText(sanitizeReason(content));
     }
     CloseReason reason;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The local settings of an office's links.
  *
  * @param listenAddress where children connect; null for an office that does not listen
- * @param socksProxy the SOCKS5 proxy through which the parent is dialed; null to dial directly
+ * @param socksProxy the SOCKS5 proxy through which the candidates are dialed; null to dial directly
  * @param maxBytesPerSecond the cap of each link in each direction; 0 for none. The lower cap of a
  *     link's two ends applies
  */

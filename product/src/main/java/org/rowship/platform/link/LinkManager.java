@@ -16,6 +16,10 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +29,7 @@ import org.rowship.core.topology.Office;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps an office's links to its parent and its children, on one event loop thread. */
+/** Keeps an office's connections to its candidates and its children, on one event loop thread. */
 public final class LinkManager implements AutoCloseable {
   /** One heap arena and one direct arena, with chunks of 1 MiB and no thread caches. */
   static final ByteBufAllocator ALLOCATOR =
@@ -38,28 +42,35 @@ public final class LinkManager implements AutoCloseable {
   private final TlsHandlerFactory tlsHandlers;
   private final LinkRegistry registry;
   private final EventLoop eventLoop;
-  private final ParentDialer dialer;
+  private final MembershipState membership;
+  private final RouteKeeper routeKeeper;
+  private final Map<Integer, CandidateDialer> dialersByPeerId = new HashMap<>();
   private final Future<?> periodicCheck;
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private boolean isRouteUpdateQueued;
 
   /**
    * Starts listening and dialing.
    *
    * @throws UncheckedIOException if the credentials are unusable or the address cannot be bound
    */
-  public LinkManager(LinkConfig config, MembershipState membership, LinkAcceptor acceptor) {
+  public LinkManager(
+      LinkConfig config, MembershipState membership, RouteContext routes, LinkAcceptor acceptor) {
+    this.membership = membership;
     this.config = config;
     try {
       tlsHandlers = new TlsHandlerFactory(config);
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
-    registry = new LinkRegistry(membership, acceptor);
+    registry = new LinkRegistry(config.officeId(), membership, acceptor);
     eventLoop =
         new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("link", true), NioIoHandler.newFactory())
             .next();
-    dialer = new ParentDialer(config, membership, eventLoop, registry, tlsHandlers);
+    routeKeeper = new RouteKeeper(config.officeId(), membership, registry, routes);
+    registry.setRouteCallbacks(routeKeeper::publishRoute, this::requestRouteUpdate);
+    routeKeeper.updateRoute();
     if (config.listenAddress() != null) {
       bindListener(config.listenAddress());
     }
@@ -110,7 +121,6 @@ public final class LinkManager implements AutoCloseable {
                     : address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      dialer.close();
       stopEventLoop();
       String message =
           "cannot listen on %s:%d: %s"
@@ -137,17 +147,55 @@ public final class LinkManager implements AutoCloseable {
     try {
       checkAuthority();
       for (Connection connection : registry.getConnections()) {
-        if (!connection.isOpen() || registry.checkAdmission(connection)) {
+        if (!connection.isEstablished() || registry.checkAdmission(connection)) {
           connection.checkLiveness();
         }
       }
       registry.sendRevocations();
       registry.getCloneCheck().decidePendingAttempts();
-      dialer.dialIfNeeded();
+      updateRoute();
+      dialCandidates();
     } catch (RuntimeException e) {
       // An exception that escaped would cancel the periodic check, and with it all redialing.
       LOG.error("Link check failed", e);
     }
+  }
+
+  private void requestRouteUpdate() {
+    if (!isRouteUpdateQueued && !isClosed.get()) {
+      isRouteUpdateQueued = true;
+      eventLoop.execute(this::updateRoute);
+    }
+  }
+
+  private void updateRoute() {
+    isRouteUpdateQueued = false;
+    if (!isClosed.get()) {
+      routeKeeper.updateRoute();
+      registry.getEstablishedConnections().forEach(registry.getCloneCheck()::answerPing);
+    }
+  }
+
+  private void dialCandidates() {
+    List<Integer> candidateIds = routeKeeper.getCandidateIds();
+    for (int peerId : List.copyOf(dialersByPeerId.keySet())) {
+      if (!candidateIds.contains(peerId)) {
+        Objects.requireNonNull(dialersByPeerId.remove(peerId)).close();
+      }
+    }
+    candidateIds.forEach(
+        id -> dialersByPeerId.computeIfAbsent(id, this::createDialer).dialIfNeeded());
+  }
+
+  private CandidateDialer createDialer(int peerId) {
+    return new CandidateDialer(
+        peerId,
+        () -> routeKeeper.isNeeded(peerId),
+        config,
+        membership,
+        eventLoop,
+        registry,
+        tlsHandlers);
   }
 
   /** A replaced authority can be stolen, so no connection that it has authenticated stays open. */
@@ -182,7 +230,7 @@ public final class LinkManager implements AutoCloseable {
 
   private void closeConnections(String reason) {
     periodicCheck.cancel(false);
-    dialer.close();
+    dialersByPeerId.values().forEach(CandidateDialer::close);
     registry.getConnections().forEach(connection -> connection.closeNow(reason));
   }
 

@@ -9,21 +9,25 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.route.RouteStatus;
 import org.rowship.core.topology.Admission;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Promotions;
 import org.rowship.core.topology.Revocations;
+import org.rowship.core.topology.Topology;
 
 /**
  * Turns the connections that {@link MembershipState} admits into links, at most one for each peer.
+ * Each peer has at most one established connection in each direction.
  */
 final class LinkRegistry {
   // Static, because the agent creates a new manager for each database session.
   private static final ThrottledLog STATE_LOG = new ThrottledLog(10, Duration.ofHours(1));
   private static final ThrottledLog FAILURE_LOG = new ThrottledLog(1, Duration.ofHours(6));
 
+  private final int officeId;
   private final MembershipState membership;
   private final LinkAcceptor acceptor;
 
@@ -31,14 +35,18 @@ final class LinkRegistry {
   private final Set<Connection> retiredLinks = new HashSet<>();
   private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
   private final Map<Integer, CloseReason> lastReasons = new ConcurrentHashMap<>();
-  private final CloneCheck cloneCheck = new CloneCheck(this::findMemberLink);
+  private final CloneCheck cloneCheck = new CloneCheck(this::findAcceptedMember);
+  private final Map<Integer, RouteStatus.Candidate> failedDials = new HashMap<>();
+  private Runnable routePublisher = () -> {};
+  private Runnable routeUpdateRequester = () -> {};
 
   private volatile EnrolmentHandler enrolmentHandler =
       (invitation, request) ->
           CompletableFuture.failedFuture(
               new IllegalStateException("the agent is starting; try again"));
 
-  LinkRegistry(MembershipState membership, LinkAcceptor acceptor) {
+  LinkRegistry(int officeId, MembershipState membership, LinkAcceptor acceptor) {
+    this.officeId = officeId;
     this.membership = membership;
     this.acceptor = acceptor;
   }
@@ -59,14 +67,58 @@ final class LinkRegistry {
     enrolmentHandler = handler;
   }
 
-  @Nullable Connection findLink(int peerId) {
-    return linksByPeerId.get(peerId);
+  /**
+   * @param publisher runs once a link is registered, before its session starts
+   * @param updateRequester runs after each other event that can change the route
+   */
+  void setRouteCallbacks(Runnable publisher, Runnable updateRequester) {
+    routePublisher = publisher;
+    routeUpdateRequester = updateRequester;
   }
 
-  /** Omits the link of a retired office, which carries no ping. */
-  private @Nullable Connection findMemberLink(int peerId) {
-    Connection link = findLink(peerId);
-    return retiredLinks.contains(link) ? null : link;
+  void requestRouteUpdate() {
+    routeUpdateRequester.run();
+  }
+
+  List<Connection> getEstablishedConnections() {
+    return connections.stream().filter(Connection::isEstablished).toList();
+  }
+
+  @Nullable Connection findEstablished(int peerId, boolean isDialed) {
+    return connections.stream()
+        .filter(
+            other ->
+                other.isEstablished()
+                    && other.getPeerId() == peerId
+                    && other.isDialed() == isDialed)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the links, without those of retired offices. */
+  List<Connection> getMemberLinks() {
+    return linksByPeerId.values().stream().filter(link -> !retiredLinks.contains(link)).toList();
+  }
+
+  /** Omits the link of a retired office, which carries no ping in release 0.3.0. */
+  private @Nullable Connection findAcceptedMember(int peerId) {
+    Connection connection = findEstablished(peerId, /* isDialed= */ false);
+    return retiredLinks.contains(connection) ? null : connection;
+  }
+
+  /** Returns the reason that names the parent of {@code peerId}, if this office is its fallback. */
+  @Nullable CloseReason findReferral(int peerId) {
+    Topology topology = membership.get();
+    Office peer = topology.findOffice(peerId);
+    Office own = topology.findOffice(officeId);
+    return peer == null || own == null || !topology.getFallbackIds(peerId).contains(officeId)
+        ? null
+        : CloseReason.ofWrongParent(peer, own, topology.findOffice(peer.parentId()));
+  }
+
+  RouteStatus.Candidate describeFailedDial(int candidateId) {
+    return failedDials.getOrDefault(
+        candidateId, new RouteStatus.Candidate(candidateId, RouteStatus.State.UNREACHABLE, null));
   }
 
   CloneCheck getCloneCheck() {
@@ -84,11 +136,10 @@ final class LinkRegistry {
   /** A child of format 4 states its revocations first, because they can confirm the tree. */
   void startAttempt(Connection connection) {
     membership.recordPeer(connection.getPeerKey(), connection.isDialed());
-    Connection link = findLink(connection.getPeerId());
-    if (link != null) {
-      // It ends if the attempt has a newer key.
-      checkAdmission(link);
-    }
+    // They end if the attempt has a newer key.
+    getEstablishedConnections().stream()
+        .filter(other -> other.getPeerId() == connection.getPeerId())
+        .forEach(this::checkAdmission);
     if (!connection.hasFormat4()) {
       recordRevocations(connection, Revocations.EMPTY);
     } else if (!(decideAdmission(connection) instanceof Admission.Unconfirmed)) {
@@ -101,7 +152,7 @@ final class LinkRegistry {
     // A revoked peer must not get the messages that follow on this connection.
     List.copyOf(linksByPeerId.values()).forEach(this::checkAdmission);
     sendRevocations();
-    if (!connection.isOpen() && !connection.hasSentHello()) {
+    if (!connection.isEstablished() && !connection.hasSentHello()) {
       continueAttempt(connection);
     }
   }
@@ -120,11 +171,7 @@ final class LinkRegistry {
   /** Tells each member whose link is open what has changed. */
   void sendRevocations() {
     Revocations revocations = membership.getRevocations();
-    for (Connection link : List.copyOf(linksByPeerId.values())) {
-      if (!retiredLinks.contains(link)) {
-        link.sendRevocations(revocations);
-      }
-    }
+    getMemberLinks().forEach(link -> link.sendRevocations(revocations));
   }
 
   void recordPeerRefusal(Connection connection, CloseReason reason) {
@@ -152,7 +199,26 @@ final class LinkRegistry {
     return membership.decideAdmission(connection.getPeerKey(), connection.isDialed());
   }
 
-  /** Makes {@code connection} its peer's link, in place of any older link or concurrent attempt. */
+  /** Closes the older connection in the same direction, and each concurrent attempt. */
+  void establishConnection(Connection connection) {
+    int peerId = connection.getPeerId();
+    for (Connection other : getEstablishedConnections()) {
+      if (other.getPeerId() == peerId
+          && other.isDialed() == connection.isDialed()
+          && !other.equals(connection)) {
+        other.closeNow("replaced by a newer link");
+      }
+    }
+    if (connection.isDialed()) {
+      if (peerId == membership.get().getParentId(officeId)) {
+        cloneCheck.recordParentLink();
+      }
+      cancelAttempts(peerId);
+      failedDials.remove(peerId);
+    }
+  }
+
+  /** Makes {@code connection} its peer's link, in place of one in the opposite direction. */
   LinkListener openLink(Connection connection) {
     int peerId = connection.getPeerId();
     Connection previous = linksByPeerId.get(peerId);
@@ -160,10 +226,6 @@ final class LinkRegistry {
       previous.closeNow("replaced by a newer link");
     }
     linksByPeerId.put(peerId, connection);
-    if (connection.isDialed()) {
-      cloneCheck.recordParentLink();
-      cancelAttempts(connection);
-    }
     lastReasons.remove(peerId);
     STATE_LOG.logMessage("Link to " + membership.get().getName(peerId) + " is up");
     Office peer = membership.get().findOffice(peerId);
@@ -171,13 +233,14 @@ final class LinkRegistry {
       retiredLinks.add(connection);
       return acceptor.onOpenRetired(connection);
     }
+    routePublisher.run();
     return acceptor.onOpen(connection);
   }
 
-  /** Closes every dialed connection except {@code link}. */
-  void cancelAttempts(Connection link) {
+  /** Closes each dialed connection to {@code peerId} that is not established. */
+  void cancelAttempts(int peerId) {
     for (Connection attempt : getConnections()) {
-      if (attempt.isDialed() && !attempt.isOpen() && !attempt.equals(link)) {
+      if (attempt.isDialed() && !attempt.isEstablished() && attempt.getPeerId() == peerId) {
         attempt.closeNow("another connection attempt succeeded");
       }
     }
@@ -187,21 +250,36 @@ final class LinkRegistry {
     connections.remove(connection);
     retiredLinks.remove(connection);
     int peerId = connection.getPeerId();
+    requestRouteUpdate();
     if (linksByPeerId.remove(peerId, connection)) {
       lastReasons.put(peerId, reason);
       STATE_LOG.logMessage(
           "Link to " + membership.get().getName(peerId) + " is down: " + reason.text());
     } else if (peerId != Office.NONE) {
-      recordFailure(peerId, reason);
-      cloneCheck.checkCloseReason(connection, reason);
+      Topology topology = membership.get();
+      if (connection.isDialed()) {
+        recordFailedDial(peerId, reason, connection.isRefused());
+      } else if (!connection.hasSentHello() || topology.getParentId(peerId) == officeId) {
+        recordFailure(peerId, reason);
+      }
+      cloneCheck.checkCloseReason(connection, reason, topology.getParentId(officeId) == peerId);
     } else if (reason.text().startsWith("TLS")) {
       FAILURE_LOG.logMessage(
           "Refused a connection from " + connection.getRemoteHost() + ": " + reason.text());
     }
   }
 
+  void recordFailedDial(int peerId, CloseReason reason, boolean isRefused) {
+    if (findEstablished(peerId, /* isDialed= */ true) == null) {
+      RouteStatus.State state =
+          isRefused ? RouteStatus.State.REFUSED : RouteStatus.State.UNREACHABLE;
+      failedDials.put(peerId, new RouteStatus.Candidate(peerId, state, reason.text()));
+      recordFailure(peerId, reason);
+    }
+  }
+
   /** Records why there is no link to {@code peerId}, unless there is one. */
-  void recordFailure(int peerId, CloseReason reason) {
+  private void recordFailure(int peerId, CloseReason reason) {
     if (!linksByPeerId.containsKey(peerId)) {
       lastReasons.put(peerId, reason);
       FAILURE_LOG.logMessage(

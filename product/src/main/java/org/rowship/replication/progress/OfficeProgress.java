@@ -70,6 +70,11 @@ public interface OfficeProgress {
     return getTopology().getNeighborIds(getOfficeId());
   }
 
+  /** Returns each office with which this one can have a link. */
+  default List<Integer> getCandidateNeighborIds() {
+    return getTopology().getCandidateNeighborIds(getOfficeId());
+  }
+
   /** Returns {@code neighborId} and the active offices whose path to this one leads through it. */
   default Set<Integer> getOfficeIdsBehind(int neighborId) {
     Topology topology = getTopology();

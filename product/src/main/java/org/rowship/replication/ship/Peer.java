@@ -34,6 +34,9 @@ final class Peer {
   /** What the peer has acknowledged since the agent started. It runs ahead of the mark. */
   volatile @Nullable Mark acknowledged;
 
+  /** What the last snapshot on the current link covers. */
+  volatile VersionVector sentSnapshot = VersionVector.EMPTY;
+
   /** The large transaction that each channel is sending on the current link. */
   final Map<Integer, TransactionProgress> largeTransactions = new ConcurrentHashMap<>();
 

@@ -135,6 +135,14 @@ public final class Peers implements LinkAcceptor {
         .toList();
   }
 
+  /** Returns whether a snapshot from or for {@code peerId} has yet to be merged. */
+  public boolean hasSnapshotTransfer(int peerId) {
+    Peer peer = getPeer(peerId);
+    VersionVector logged = peer.logged;
+    return local.snapshotReceiver().getProgress(peerId) != null
+        || (logged != null && !logged.containsAll(peer.sentSnapshot));
+  }
+
   public List<Integer> getConnectedIds() {
     return peers.keySet().stream().filter(peerId -> getPeer(peerId).isConnected()).toList();
   }

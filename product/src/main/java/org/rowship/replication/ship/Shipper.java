@@ -96,6 +96,7 @@ final class Shipper {
     peerVersionVector = new PeerVersionVector(resumePoint.versionVector());
     sentChunkCounts = new HashMap<>(hello.chunkCounts());
     peer.largeTransactions.clear();
+    peer.sentSnapshot = VersionVector.EMPTY;
   }
 
   void recordReceived(Segment segment) {
@@ -139,6 +140,7 @@ final class Shipper {
 
   void startSnapshot(SnapshotHeader header) {
     hasSentSnapshot = true;
+    peer.sentSnapshot = header.covered();
     sentCounters.addCounters(header.covered().getCounters(origin));
     boolean isGrowth =
         incompletePayloadId != null && incompletePayloadId == header.chunkedPayload().id();

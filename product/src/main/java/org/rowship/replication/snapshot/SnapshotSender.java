@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -96,7 +97,7 @@ public final class SnapshotSender {
     return source.estimateTableRowCount();
   }
 
-  /** Deletes the snapshots that are merged, or whose receiver is no longer a neighbor. */
+  /** Deletes the snapshots that are merged, or whose receiver can no longer connect. */
   public void deleteFinishedSnapshots(SnapshotStore store) throws SQLException {
     if (runningRelayCount.get() == 0 && context.applied().hasRows() && lock.tryLock()) {
       try {
@@ -113,9 +114,13 @@ public final class SnapshotSender {
 
   private boolean isFinished(int receiverId, SnapshotHeader header) {
     VersionVector covered = header.covered();
+    Topology topology = context.route().get().getConfiguredTree();
+    // The receiver can have got the rows from another uplink.
+    VersionVector stated = context.route().getFlushedVersionVector(receiverId);
     return receiverId == officeId
         ? context.applied().get().containsAll(covered) && !mayBeRequested(header)
-        : !context.route().get().getAllNeighborIds().contains(receiverId)
+        : !topology.getCandidateNeighborIds(officeId).contains(receiverId)
+            || (stated != null && stated.containsAll(covered))
             || context.marks().get(receiverId).versionVector().containsAll(covered);
   }
 

@@ -2,8 +2,7 @@ package org.rowship.replication.snapshot;
 
 import com.google.common.base.Ticker;
 import java.util.List;
-import java.util.function.Supplier;
-import org.rowship.core.route.Route;
+import org.rowship.core.route.RouteTable;
 import org.rowship.platform.task.TaskStarter;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.Marks;
@@ -15,7 +14,7 @@ public record TransferContext(
     SegmentLog log,
     AppliedVersionVector applied,
     Marks marks,
-    Supplier<Route> route,
+    RouteTable route,
     TaskStarter tasks,
     Ticker ticker,
     long minRelayedRowCount) {

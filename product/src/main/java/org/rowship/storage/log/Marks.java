@@ -13,7 +13,8 @@ import org.rowship.platform.database.Sql;
 /**
  * The mark of each peer, and under this office's own ID that of the applier. A stored mark may
  * trail: a reader then skips by version vector what it has already handled. The negated ID of a
- * peer has the changes that it had acknowledged, and lacked in its last hello.
+ * peer has the changes that it had acknowledged, and lacked in its last hello. ID 0 has the changes
+ * that may have arrived through a fallback.
  */
 public final class Marks {
   private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();

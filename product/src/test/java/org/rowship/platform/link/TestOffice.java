@@ -3,9 +3,13 @@ package org.rowship.platform.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.rowship.core.route.OfficeState;
+import org.rowship.core.route.RouteDelays;
+import org.rowship.core.route.RouteTable;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.OfficeRow;
 import org.rowship.core.topology.Topology;
@@ -18,13 +22,21 @@ final class TestOffice implements AutoCloseable, LinkListener {
   final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
   final LinkManager manager;
   final MembershipState membership;
+  final RouteTable routes;
+  volatile boolean isDatabaseResponsive = true;
+  volatile VersionVector flushed = VersionVector.EMPTY;
 
   TestOffice(LinkConfig config, Topology topology) {
     membership = new MembershipState(config.officeId(), topology, MembershipState.Saved.EMPTY);
+    routes = new RouteTable(config.officeId(), membership);
     manager =
         new LinkManager(
             config,
             membership,
+            new RouteContext(
+                routes,
+                new RouteDelays(Duration.ofMillis(500), Duration.ofSeconds(1)),
+                () -> new OfficeState(true, isDatabaseResponsive, false, flushed)),
             link -> {
               links.add(link);
               return this;

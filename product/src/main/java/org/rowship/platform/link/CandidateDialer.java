@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Office;
@@ -25,22 +26,26 @@ import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.ThreadPools;
 
 /**
- * Dials the parent whenever no connection to it is responsive, including a link that is stalled but
- * has not yet timed out.
+ * Dials one candidate whenever no connection to it is responsive, including a link that is stalled
+ * but has not yet timed out.
  *
  * <p>Attempts overlap. Attempt n may stay unanswered for 2^k seconds, where 2^k is the largest
  * power of two that divides n. So a healed link is found by the next attempt, a slow link gets
  * attempts that last long enough, and about seven sockets are open during an outage.
  *
- * <p>An attempt that is refused is repeated sooner for the first minute, because the parent's agent
- * is probably restarting.
+ * <p>An attempt that is refused is repeated sooner for the first minute, because the peer's agent
+ * is probably restarting. A candidate that the office does not need now is dialed less often, since
+ * a firewall may block it for good.
  */
-final class ParentDialer implements AutoCloseable {
+final class CandidateDialer implements AutoCloseable {
   private static final Duration ATTEMPT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration IDLE_ATTEMPT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REFUSAL_RETRY_DELAY = Duration.ofMillis(100);
   private static final int MAX_REFUSAL_RETRY_COUNT = 600;
   private static final int MAX_TIMEOUT_EXPONENT = 5;
 
+  private final int peerId;
+  private final BooleanSupplier isNeeded;
   private final LinkConfig config;
   private final Supplier<Topology> topologySupplier;
   private final EventLoop eventLoop;
@@ -53,15 +58,20 @@ final class ParentDialer implements AutoCloseable {
   private final ExecutorService resolver = ThreadPools.createFixed("link-resolver", 1);
 
   private Deadline nextAttempt = Deadline.now();
+  private Deadline nextIdleAttempt = Deadline.now();
   private int attemptCount;
   private boolean isResolving;
 
-  ParentDialer(
+  CandidateDialer(
+      int peerId,
+      BooleanSupplier isNeeded,
       LinkConfig config,
       Supplier<Topology> topologySupplier,
       EventLoop eventLoop,
       LinkRegistry registry,
       TlsHandlerFactory tlsHandlers) {
+    this.peerId = peerId;
+    this.isNeeded = isNeeded;
     this.config = config;
     this.topologySupplier = topologySupplier;
     this.eventLoop = eventLoop;
@@ -71,49 +81,54 @@ final class ParentDialer implements AutoCloseable {
 
   /** Starts an attempt if one is due. Runs on the event loop. */
   void dialIfNeeded() {
-    Topology topology = topologySupplier.get();
-    Office parent = topology.findOffice(topology.getParentId(config.officeId()));
-    if (parent == null) {
+    Office peer = topologySupplier.get().findOffice(peerId);
+    if (peer == null) {
       return;
     }
-    Connection link = registry.findLink(parent.id());
+    Connection link = registry.findEstablished(peerId, /* isDialed= */ true);
     if (link != null && link.isResponsive()) {
       attemptCount = 0;
-      registry.cancelAttempts(link);
+      registry.cancelAttempts(peerId);
       return;
     }
     if (isResolving
         || resolver.isShutdown()
         || !nextAttempt.isExpired()
+        || !(isNeeded.getAsBoolean() || nextIdleAttempt.isExpired())
         || registry.getConnections().stream()
-            .anyMatch(attempt -> attempt.isDialed() && attempt.isResponsive())) {
+            .anyMatch(
+                attempt ->
+                    attempt.isDialed()
+                        && attempt.getPeerId() == peerId
+                        && attempt.isResponsive())) {
       return;
     }
     nextAttempt = Deadline.after(ATTEMPT_INTERVAL);
+    nextIdleAttempt = Deadline.after(IDLE_ATTEMPT_INTERVAL);
     isResolving = true;
     var unused =
-        CompletableFuture.supplyAsync(() -> resolveAddress(parent), resolver)
+        CompletableFuture.supplyAsync(() -> resolveAddress(peer), resolver)
             .whenCompleteAsync(
                 (address, failure) -> {
                   isResolving = false;
                   if (failure != null) {
-                    registry.recordFailure(
-                        parent.id(),
+                    registry.recordFailedDial(
+                        peerId,
                         CloseReason.ofText(
-                            Connection.describeFailure(Throwables.getRootCause(failure))));
+                            Connection.describeFailure(Throwables.getRootCause(failure))),
+                        /* isRefused= */ false);
                   } else if (!resolver.isShutdown()) {
-                    startAttempt(parent, address);
+                    startAttempt(peer, address);
                   }
                 },
                 eventLoop);
   }
 
-  private InetSocketAddress resolveAddress(Office parent) {
-    HostAndPort hostAndPort =
-        HostAndPort.fromString(parent.address() == null ? "" : parent.address());
+  private InetSocketAddress resolveAddress(Office peer) {
+    HostAndPort hostAndPort = HostAndPort.fromString(peer.address() == null ? "" : peer.address());
     if (!hostAndPort.hasPort()) {
       throw new IllegalArgumentException(
-          "the address of " + parent.name() + " is " + parent.address() + ", expected host:port");
+          "the address of " + peer.name() + " is " + peer.address() + ", expected host:port");
     }
     if (config.socksProxy() != null) {
       return InetSocketAddress.createUnresolved(hostAndPort.getHost(), hostAndPort.getPort());
@@ -125,7 +140,7 @@ final class ParentDialer implements AutoCloseable {
     return address;
   }
 
-  private void startAttempt(Office parent, InetSocketAddress address) {
+  private void startAttempt(Office peer, InetSocketAddress address) {
     long timeoutSeconds =
         1L << Math.min(MAX_TIMEOUT_EXPONENT, Integer.numberOfTrailingZeros(attemptCount++));
     ChannelFuture connected =
@@ -140,7 +155,7 @@ final class ParentDialer implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    initializeAttempt(channel, parent, timeoutSeconds);
+                    initializeAttempt(channel, peer, timeoutSeconds);
                   }
                 })
             .connect(address);
@@ -154,13 +169,13 @@ final class ParentDialer implements AutoCloseable {
             });
   }
 
-  private void initializeAttempt(Channel channel, Office parent, long timeoutSeconds) {
+  private void initializeAttempt(Channel channel, Office peer, long timeoutSeconds) {
     if (config.socksProxy() != null) {
       Socks5ProxyHandler proxyHandler = new Socks5ProxyHandler(config.socksProxy());
       proxyHandler.setConnectTimeoutMillis(0);
       channel.pipeline().addLast(proxyHandler);
     }
-    Connection attempt = new Connection(channel, parent.id(), registry, config.maxBytesPerSecond());
+    Connection attempt = new Connection(channel, peerId, registry, config.maxBytesPerSecond());
     try {
       attempt.installHandlers(tlsHandlers.createHandler(true));
     } catch (IOException e) {
@@ -171,7 +186,7 @@ final class ParentDialer implements AutoCloseable {
     Runnable expireAttempt =
         () -> {
           if (!attempt.hasReadBytes()) {
-            attempt.closeNow("no answer from " + parent.address());
+            attempt.closeNow("no answer from " + peer.address());
           }
         };
     Future<?> expiry = eventLoop.schedule(expireAttempt, timeoutSeconds, TimeUnit.SECONDS);
