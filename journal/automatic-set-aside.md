@@ -53,3 +53,25 @@ Set-up and migrations refused these checks already, and now the DDL guard does t
 Rowship's own writes was not built: it changes users' constraints, and each path that applies a transfer would have to mark it.
 
 **Tests.** `AutomaticSetAsideIT`, `SetAsideScheduleTest`, `SetAsideIT`, `FailedTransferIT`.
+
+## One office's own object or clock (W330)
+
+**Problem.** The rule above asked when a row was saved, and not what rejected it. An origin that lacked any migration with constraints lost its valid
+rows to the rejecting office's own index. A `CHECK` of the head office, one that read a wrong clock, or a foreign key to a local table did the same.
+
+| Option | Verdict |
+|---|---|
+| Read the constraint's name from the error | A division by zero in an index expression names nothing, and a generated column raises the same error |
+| Ask a second office | A network can have two offices, and the others can be offline |
+| Let only the origin decide | It has no earlier version of the row, and no longer has the intermediate states that block its channel |
+| Record what each migration creates, and repeat the trial without everything else | Chosen. PostgreSQL stays the only judge, for each kind of error |
+
+`rowship.migration_check` has a digest of each `CHECK`, `NOT NULL` and non-unique index that a migration has created. The other objects that can reject
+a row are equal at all offices, because the DDL guard refuses to change them. A renamed or rebuilt object inherits its record, or the lack of one. The second trial drops
+each object without a record, and each `CHECK` that is not immutable, and rolls back. The search at the origin does the same. A missing record only makes
+rows wait. The test for offices that were moved or joined later is deleted, because those have the constraint and cannot send a row that violates it.
+
+**Cost.** The second trial locks the rejecting tables exclusively. It runs only if the first has found rows of an origin that lacks a migration. A direct `CHECK`
+of the head office no longer sets rows aside. A function that is falsely declared `IMMUTABLE` is believed.
+
+**Tests.** The `keeps...` tests of `AutomaticSetAsideIT`.

@@ -25,6 +25,10 @@ an unprotected one is still restamped, because the token guard needs its version
 
 **Cost.** One index probe for each updated key; not measured.
 
+**At `SERIALIZABLE`** the lookup was skipped, because its predicate lock makes writers of different keys fail. It now runs from a statement's second key
+update, or after a delete, since only then can a key have been freed. A single key update still takes no such lock. A bulk one can get `40001`, which a retry
+ends, instead of an error that no retry ended.
+
 ## Open
 
 **An unchanged unique column in `SET` deadlocks with inserts of children.** With any `BEFORE UPDATE` row trigger, PostgreSQL locks the row

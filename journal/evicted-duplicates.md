@@ -26,3 +26,20 @@ A single delete from such a table rose from 41 to 45 µs (best of 4 loops, on a 
 The first index was `(table_id, md5(row_values))`, partial on open evictions. With stale statistics, the planner used it to look up entries by key, and so read
 all of a table's evictions for each key. One run of `CollisionRecoveryIT` stayed in that query for over 8 minutes; two earlier runs had passed. The index now has
 only the hash, which no other query names.
+
+## Links that differ in a value
+
+A creation time made the duplicate return. In one database, the second insert would have failed, so no serial order has the link after the delete.
+
+| Option | Verdict |
+|---|---|
+| Ignore columns of date and time types | `granted_by` differs just as often |
+| Resolve each evicted row with the same linked rows | It closes a conflict whose values nobody has seen, and retention then deletes them |
+| Delete it without a resolution | Chosen. The entry becomes `superseded`, stays until someone resolves it, and can be kept |
+
+This needs a surrogate key and a unique constraint on several columns that all belong to foreign keys. Without foreign keys, a link looks like two
+different things that compete for one value, and the second of those must return. That is the limit.
+
+**Cost.** A delete from such a table reads that table's evictions while it has any; not measured. A link table without further columns keeps the index probe.
+
+**Test.** `ApplicationConflictIT.deletingALinkSupersedesItsEvictedDuplicateWithOtherValues`.

@@ -42,19 +42,5 @@ def check_trigger_copies_and_cascades():
         assert_equal(cluster.run_sql(HEAD, "TABLE note"), [(1,)], "the notes")
 
 
-@register_case
-def check_serializable_orphan_takes_freed_key():
-    """A SERIALIZABLE statement can give an orphan a key that it has just freed, as on a plain table."""
-    schema = "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int PRIMARY KEY, parent_id int REFERENCES parent);"
-    with SmallCluster([HEAD, HUB], schema, ["parent", "child"], "INSERT INTO parent VALUES (1), (2);") as cluster:
-        cluster.cut_link(HUB)
-        cluster.run_sql(HUB, "INSERT INTO child VALUES (1, 1), (2, 2)")
-        cluster.run_sql(HEAD, "DELETE FROM parent WHERE id = 2")
-        cluster.heal_link(HUB)
-        cluster.assert_converged()
-        error = cluster.try_sql(HUB, "BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE child SET id = id - 1; COMMIT")
-        assert_equal(error, None, "the update's error")
-
-
 if __name__ == "__main__":
     sys.exit(run_cases(sys.argv[1:]))

@@ -16,11 +16,19 @@ RETURN CASE WHEN starts_with(current_setting('rowship.version_statement', true),
 CREATE OR REPLACE FUNCTION rowship.returns_version_column() RETURNS boolean LANGUAGE sql
 RETURN current_query() COLLATE "C" ~* '[[:<:]]returning[[:>:]][^;]*[[:<:]]_version[[:>:]]';
 
+-- Returns whether it has been called before during the client's current statement.
+CREATE OR REPLACE FUNCTION rowship.record_key_update() RETURNS boolean LANGUAGE sql
+RETURN CASE WHEN current_setting('rowship.key_update_statement', true) = timestamptz_send(statement_timestamp())::text THEN true
+  ELSE set_config('rowship.key_update_statement', timestamptz_send(statement_timestamp())::text, true) IS NULL END;
+
 -- Returns whether a row with a new key should look for a row of that key whose delete has no visible tombstone yet. marks_name is
 -- the table's setting of 32_delete_order.sql. The lookup takes a predicate lock, which makes writers of different keys fail.
+-- An updated row needs it anyway if its statement can have freed a key, because a restamp would check its unchanged foreign keys.
 CREATE OR REPLACE FUNCTION rowship.needs_freed_key_lookup(is_key_update boolean, marks_name text) RETURNS boolean LANGUAGE sql
 RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable'
   THEN (is_key_update OR current_setting(marks_name, true) <> '') AND rowship.names_version_column()
+    OR is_key_update AND (rowship.record_key_update() OR current_setting(marks_name, true) <> '')
   ELSE is_key_update OR current_setting(marks_name, true) <> '' OR rowship.names_version_column() END;
 
-REVOKE ALL ON FUNCTION rowship.is_nested_statement, rowship.names_version_column, rowship.returns_version_column, rowship.needs_freed_key_lookup FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.is_nested_statement, rowship.names_version_column, rowship.returns_version_column, rowship.record_key_update,
+  rowship.needs_freed_key_lookup FROM PUBLIC;

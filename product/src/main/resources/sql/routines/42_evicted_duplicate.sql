@@ -19,20 +19,50 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.has_surrogate_key(relation regclass) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN rowship.query_surrogate_key(relation);
 
--- Keeps the winner of each reported eviction that has the values of a deleted row. A provisional one may be a later insert.
+-- Returns whether this office may delete the evicted row. A provisional one may be a later insert.
+CREATE OR REPLACE FUNCTION rowship.is_deletable_eviction(v rowship.violation) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN v.cause = 'eviction' AND v.is_head AND v.is_reported
+    AND (v.token_holder = 0 OR v.token_holder = rowship.get_office_id() AND rowship.is_token_usable(v.origin, v.counter))
+    AND (v.origin, v.counter) = (SELECT d.origin, d.counter FROM rowship.find_tombstone(v.table_id, v.key) d);
+END $$;
+
+-- Keeps the winner of each eviction that has the values of a deleted row.
 CREATE OR REPLACE FUNCTION rowship.delete_evicted_duplicates(deleted_table_id int, deleted_values bytea) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  duplicate_id bigint;
+  v rowship.violation;
 BEGIN
-  FOR duplicate_id IN SELECT v.conflict_id FROM (SELECT * FROM rowship.violation WHERE md5(row_values) = md5(deleted_values) OFFSET 0) v
-    WHERE v.cause = 'eviction' AND v.is_head AND v.table_id = deleted_table_id
-      AND v.row_values = deleted_values AND v.is_reported
-      AND (v.token_holder = 0 OR v.token_holder = rowship.get_office_id() AND rowship.is_token_usable(v.origin, v.counter))
-      AND (v.origin, v.counter) = (SELECT d.origin, d.counter FROM rowship.find_tombstone(v.table_id, v.key) d)
-  LOOP
-    INSERT INTO rowship.resolution (conflict_id, keep, resolved_by) VALUES (duplicate_id, 'winner', 'rowship') ON CONFLICT DO NOTHING;
-    PERFORM rowship.publish_conflict(duplicate_id);
+  FOR v IN SELECT * FROM rowship.violation WHERE md5(row_values) = md5(deleted_values) LOOP
+    CONTINUE WHEN (v.table_id = deleted_table_id AND v.row_values = deleted_values AND rowship.is_deletable_eviction(v)) IS NOT TRUE;
+    INSERT INTO rowship.resolution (conflict_id, keep, resolved_by) VALUES (v.conflict_id, 'winner', 'rowship') ON CONFLICT DO NOTHING;
+    PERFORM rowship.publish_conflict(v.conflict_id);
   END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.query_surrogate_key, rowship.has_surrogate_key, rowship.delete_evicted_duplicates FROM PUBLIC;
+-- Deletes an evicted row that links the same rows as a deleted one, with other values. No resolution is saved, so its entry
+-- stays as a superseded loser that can be kept.
+CREATE OR REPLACE FUNCTION rowship.delete_evicted_link(v rowship.violation) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF rowship.is_deletable_eviction(v) THEN
+    IF rowship.capture_evicted_delete(v.table_id, v.shape_id, v.key, v.origin, v.counter) THEN
+      PERFORM rowship.publish_conflict(v.conflict_id);
+    END IF;
+  END IF;
+END $$;
+
+-- Returns a statement for each unique combination of foreign key columns, which calls rowship.delete_evicted_link for a trigger's old_rows.
+-- It reads all evictions of the table, so there is none if the rows have no column in which they could differ.
+CREATE OR REPLACE FUNCTION rowship.list_evicted_link_statements(relation regclass, table_id int) RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT format($sql$SELECT count(rowship.delete_evicted_link(v)) FROM rowship.violation v
+      WHERE v.cause = 'eviction' AND v.table_id = %s AND v.is_head AND (%s) IN (SELECT %s FROM old_rows o WHERE num_nulls(%s) = 0)$sql$,
+    table_id, string_agg(format('v.losing_row ->> %L', attname), ', '), string_agg(format('concat(o.%I)', attname), ', '), string_agg(format('o.%I', attname), ', '))
+  FROM pg_index u JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+  WHERE indrelid = relation AND indisunique AND indisvalid AND indpred IS NULL AND indnkeyatts > 1
+    AND indkey[0:indnkeyatts - 1] <@ ARRAY(SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = relation AND contype = 'f')
+    AND indnkeyatts + 1 < (SELECT count(*) FROM rowship.get_columns(relation))
+  GROUP BY indexrelid;
+END $$;
+
+REVOKE ALL ON FUNCTION rowship.query_surrogate_key, rowship.has_surrogate_key, rowship.is_deletable_eviction, rowship.delete_evicted_duplicates,
+  rowship.delete_evicted_link, rowship.list_evicted_link_statements FROM PUBLIC;

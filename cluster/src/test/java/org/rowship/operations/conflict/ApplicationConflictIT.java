@@ -3,6 +3,7 @@ package org.rowship.operations.conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
+import static org.rowship.testing.Waits.waitUntilAsserted;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -18,7 +19,7 @@ class ApplicationConflictIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}\nuser_group: {}\nparking: {}\nrole: {}\nrole_link: {}\nshipment: {}",
+              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}\nuser_group: {}\nparking: {}\nrole: {}\nrole_link: {}\nrole_grant: {}\nshipment: {}",
               """
               CREATE TABLE plain (id int, site int, note text, PRIMARY KEY (id, site));
               CREATE TABLE indexed (LIKE plain INCLUDING ALL, UNIQUE (id));
@@ -29,6 +30,8 @@ class ApplicationConflictIT {
               CREATE TABLE user_group (id bigserial PRIMARY KEY, user_id int, group_id int, note text, UNIQUE (user_id, group_id));
               CREATE TABLE role (id int PRIMARY KEY);
               CREATE TABLE role_link (id int PRIMARY KEY, parent_id int REFERENCES role, child_id int REFERENCES role, UNIQUE (parent_id, child_id));
+              CREATE TABLE role_grant (id bigserial PRIMARY KEY, grantor_id int REFERENCES role, grantee_id int REFERENCES role,
+                created_at timestamptz DEFAULT now(), note text, UNIQUE (grantor_id, grantee_id));
               CREATE TABLE parking (plate text PRIMARY KEY, slot int UNIQUE);
               CREATE TABLE shipment (id int PRIMARY KEY, revision int, saved_at timestamptz, status text, address text, ratio float8);
               """)
@@ -128,6 +131,28 @@ class ApplicationConflictIT {
         "1 resolved winner",
         "2 resolved winner",
         "4 resolved loser");
+  }
+
+  @Test
+  void deletingALinkSupersedesItsEvictedDuplicateWithOtherValues() throws Exception {
+    String insert =
+        "INSERT INTO role_grant (grantor_id, grantee_id, note) VALUES (1, 2, '%1$s'), (2, 1, '%1$s')";
+    editConcurrently(cluster, insert.formatted("first"), insert.formatted("second"));
+    String states =
+        "SELECT concat_ws(' ', losing_row -> 'grantor_id', state) FROM rowship.conflict WHERE table_name = 'role_grant' ORDER BY 1";
+    waitUntilAsserted(() -> assertEverywhere(cluster, states, "1 open", "2 open"));
+
+    cluster.execute("depot", "DELETE FROM role_grant WHERE grantor_id = 1");
+    cluster.waitUntilConverged();
+
+    waitUntilAsserted(() -> assertEverywhere(cluster, states, "1 superseded", "2 open"));
+    assertEverywhere(cluster, "SELECT grantor_id FROM role_grant", "2");
+
+    cluster.execute(
+        "head",
+        "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE table_name = 'role_grant' AND state = 'superseded'");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT note FROM role_grant ORDER BY grantor_id", "first", "second");
   }
 
   @Test

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.testing.Waits.waitUntilAsserted;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.testing.TestCluster;
 
 /** A row that a constraint rejects becomes a conflict without a command. */
@@ -28,20 +28,25 @@ class AutomaticSetAsideIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "item: {}\nparcel: {}\ncrate: {}\npallet: {}\nletter: {}\nroute: {}\nstop: {}",
+              "item: {}\nparcel: {}\ncrate: {}\npallet: {}\nletter: {}\nroute: {}\nstop: {}\ninvoice: {}\ntrailer: {}",
               """
               CREATE TABLE item (id int PRIMARY KEY, amount int); CREATE TABLE parcel (id int PRIMARY KEY, code int);
               CREATE TABLE crate (id int PRIMARY KEY, amount int); CREATE TABLE pallet (id int PRIMARY KEY, kind int);
               CREATE TABLE letter (id int PRIMARY KEY, page_count int); CREATE TABLE route (id int PRIMARY KEY);
-              CREATE TABLE stop (id int PRIMARY KEY, route_id int)
+              CREATE TABLE stop (id int PRIMARY KEY, route_id int); CREATE TABLE invoice (id int PRIMARY KEY, due_on date);
+              CREATE TABLE trailer (id int PRIMARY KEY, axle_count int, plate varchar(9), yard_id int)
               """)
           .withSeed(
               "INSERT INTO item VALUES (1, 1); INSERT INTO parcel VALUES (1, 1); INSERT INTO pallet VALUES (1, 1)");
+
+  /** The length of each office's log before the test. */
+  private final Map<String, Integer> logOffsets = new HashMap<>();
 
   @BeforeEach
   void removeDelays() throws Exception {
     for (String office : cluster.getOfficeNames()) {
       setDelay(office, "0");
+      logOffsets.put(office, cluster.readAgentLog(office).length());
     }
   }
 
@@ -105,32 +110,82 @@ class AutomaticSetAsideIT {
         .applyMigration(
             "ALTER TABLE pallet ADD FOREIGN KEY (kind) REFERENCES kind", "--allow-constraints")
         .assertSuccess();
-    waitUntilLogged("depot", "rows that the head office has accepted");
+    waitUntilLeftToOperator("depot", "the next migration");
     cluster.execute("depot", "INSERT INTO kind VALUES (1)");
     cluster.waitUntilConverged();
     assertEverywhere(cluster, "SELECT id FROM pallet", "1");
   }
 
-  @ParameterizedTest
-  @CsvSource({"head, depot, 2", "depot, head, 1"})
-  void keepsTheRowsThatOnlyOneOfficesIndexRejects(String office, String origin, int originId)
-      throws Exception {
+  @Test
+  void keepsAnUnsentRowWhoseParentItsOfficesLocalTableLacks() throws Exception {
+    cluster.applyMigration("CREATE TABLE yard (id int PRIMARY KEY)").assertSuccess();
+    migrateBesideOfflineDepot(
+        "INSERT INTO trailer VALUES (9, 1, 'a', 1)",
+        "ALTER TABLE trailer ADD FOREIGN KEY (yard_id) REFERENCES yard");
+    waitUntilLeftToOperator("depot", "the next migration");
+    cluster.execute("depot", "INSERT INTO yard VALUES (1)");
     cluster.waitUntilConverged();
-    cluster.execute(office, "CREATE INDEX inverse ON letter ((1 / page_count))");
-    cluster.cutLink("depot");
-    cluster.execute(origin, "INSERT INTO letter VALUES (1, 0)");
-    cluster.applyMigration("COMMENT ON TABLE letter IS 'Sent'", "--assume-current").assertSuccess();
-    cluster.healLink("depot");
-    waitUntilLogged(
-        office, "no shared constraint explains the rejected rows of office " + originId);
-    cluster.execute(office, "DROP INDEX inverse");
-    cluster.waitUntilConverged();
-    assertEverywhere(cluster, "SELECT id FROM letter", "1");
-    cluster.execute(origin, "DELETE FROM letter");
+    assertEverywhere(cluster, "SELECT id FROM trailer WHERE id = 9", "9");
   }
 
-  private static void waitUntilLogged(String office, String text) {
-    waitUntilAsserted(() -> assertThat(cluster.readAgentLog(office)).contains(text));
+  @Test
+  void keepsTheHeadOfficesRowsThatADepotsIndexRejects() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "CREATE INDEX inverse ON letter ((1 / page_count))");
+    cluster.execute("head", "INSERT INTO letter VALUES (1, 0)");
+    waitUntilLeftToOperator("depot", "office 1");
+    cluster.execute("depot", "DROP INDEX inverse");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT id FROM letter", "1");
+  }
+
+  /** The migration also renames and rebuilds the head office's own objects. */
+  @Test
+  void keepsTheRowsThatOnlyTheHeadOfficesOwnObjectsReject() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.execute(
+        "head",
+        "CREATE INDEX own_index ON trailer ((1 / axle_count)); ALTER TABLE trailer ADD CONSTRAINT own_check CHECK (plate <> '')");
+    setDelay("depot", "1 hour");
+    migrateBesideOfflineDepot(
+        "INSERT INTO trailer VALUES (1, 0, 'a'), (2, 1, ''), (3, -1, 'a')",
+        "ALTER TABLE trailer ADD CHECK (axle_count >= 0), ALTER plate TYPE text; ALTER TABLE trailer RENAME axle_count TO axles");
+    waitUntilLeftToOperator("head", "office 2");
+    cluster.execute("head", "DROP INDEX own_index");
+    setDelay("depot", "0");
+    cluster.waitUntilValue("depot", "SELECT count(*) FROM trailer WHERE id = 3", 0);
+    cluster
+        .applyMigration(
+            "ALTER TABLE trailer DROP CONSTRAINT IF EXISTS own_check", "--assume-current")
+        .assertSuccess();
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT id FROM trailer WHERE id < 9 ORDER BY id", "1", "2");
+    waitUntilAsserted(() -> assertEverywhere(cluster, LOSER_IDS.formatted("trailer"), "3"));
+  }
+
+  @Test
+  void keepsTheRowsThatACheckOfTheClockRejects() throws Exception {
+    migrateBesideOfflineDepot(
+        "INSERT INTO invoice VALUES (1, '2000-01-01')",
+        "ALTER TABLE invoice ADD CHECK (due_on >= current_date)");
+    waitUntilLeftToOperator("head", "office 2");
+    waitUntilLeftToOperator("depot", "the next migration");
+    assertThat(cluster.queryStrings("depot", "SELECT id FROM invoice")).containsExactly("1");
+    cluster.execute("depot", "UPDATE invoice SET due_on = 'infinity'");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT id FROM invoice", "1");
+    assertEverywhere(cluster, LOSER_IDS.formatted("invoice"));
+  }
+
+  private void waitUntilLeftToOperator(String office, String source) {
+    waitUntilLogged(office, "the rejected rows of " + source + " can be local");
+  }
+
+  private void waitUntilLogged(String office, String text) {
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.readAgentLog(office).substring(logOffsets.getOrDefault(office, 0)))
+                .contains(text));
   }
 
   /** One search meets both rows, so the first one's conflict shows that it has spared the other. */
@@ -142,14 +197,17 @@ class AutomaticSetAsideIT {
         CREATE TABLE audit (id int CONSTRAINT refusal CHECK (id <> 2));
         CREATE FUNCTION audit_crate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit VALUES (NEW.id); RETURN NULL; END';
         CREATE TRIGGER audit_crate AFTER INSERT ON crate FOR EACH ROW EXECUTE FUNCTION audit_crate();
-        ALTER TABLE crate ENABLE REPLICA TRIGGER audit_crate, ADD CHECK (amount > 0)
+        ALTER TABLE crate ENABLE REPLICA TRIGGER audit_crate
         """);
-    cluster.execute("depot", "INSERT INTO crate VALUES (1, -1), (2, 2)");
-    cluster.waitUntilValue("depot", "SELECT count(*) FROM crate WHERE id = 1", 0);
+    setDelay("depot", "1 hour");
+    migrateBesideOfflineDepot(
+        "INSERT INTO crate VALUES (1, -1), (2, 2)", "ALTER TABLE crate ADD CHECK (amount > 0)");
+    waitUntilLogged("head", "the first is in public.crate");
+    setDelay("depot", "0");
     waitUntilAsserted(() -> assertThat(cluster.runCommand("status").stdout()).contains("refusal"));
     cluster.execute("head", "ALTER TABLE audit DROP CONSTRAINT refusal");
     cluster.waitUntilConverged();
     assertEverywhere(cluster, "SELECT id FROM crate", "2");
-    assertEverywhere(cluster, LOSER_IDS.formatted("crate"), "1");
+    waitUntilAsserted(() -> assertEverywhere(cluster, LOSER_IDS.formatted("crate"), "1"));
   }
 }

@@ -99,25 +99,30 @@ final class CaptureTriggersIT {
     cluster.execute("head", "DELETE FROM label");
   }
 
-  @Test
-  void orphanCanTakeAKeyThatItsStatementHasFreed() throws SQLException {
+  @ParameterizedTest
+  @CsvSource({"READ COMMITTED, 10", "SERIALIZABLE, 20"})
+  void orphanCanTakeAKeyThatItsStatementHasFreed(String isolation, int firstId)
+      throws SQLException {
     cluster.executeAsAdmin(
         "head",
         """
-        INSERT INTO printer VALUES (2); INSERT INTO label VALUES (11, NULL), (12, 2), (13, 2);
-        SET session_replication_role = replica; DELETE FROM printer""");
+        INSERT INTO printer VALUES (%1$d); INSERT INTO label VALUES (%1$d + 1, NULL), (%1$d + 2, %1$d), (%1$d + 3, %1$d);
+        SET session_replication_role = replica; DELETE FROM printer"""
+            .formatted(firstId));
     assertThatThrownBy(
             () ->
                 cluster.execute(
                     "head", "UPDATE label SET id = id - 1, printer_id = printer_id + 1"))
         .hasMessageContaining("violates foreign key constraint");
 
-    cluster.execute("head", "UPDATE label SET id = id - 1");
+    cluster.execute(
+        "head", "BEGIN ISOLATION LEVEL " + isolation + "; UPDATE label SET id = id - 1; COMMIT");
 
     cluster.waitUntilValue(
         "depot",
-        "SELECT string_agg(id || ':' || _version, ' ' ORDER BY id) FROM label",
-        "10:1 11:3 12:3");
+        "SELECT string_agg(id - %d || ':' || _version, ' ' ORDER BY id) FROM label"
+            .formatted(firstId),
+        "0:1 1:3 2:3");
     cluster.execute("head", "DELETE FROM label");
   }
 

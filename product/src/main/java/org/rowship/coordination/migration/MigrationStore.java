@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.LocalState;
-import org.rowship.storage.store.StoredChanges;
 
 /** Statements on the migrations that an office has received. */
 public final class MigrationStore {
@@ -121,32 +120,18 @@ public final class MigrationStore {
   }
 
   /**
-   * Returns whether the next changes of {@code officeId} precede its run of a migration that has
-   * added constraints here. An office that has joined later records no run, and so does not count.
+   * Returns the first migration that has run here, and that the next changes of {@code officeId}
+   * can precede, or 0. An office records no run of the migrations from before its first copy.
    */
-  public static boolean lacksConstraints(Connection connection, int officeId) throws SQLException {
-    for (long version :
-        Sql.queryLongs(
-            connection,
-            """
-            SELECT version FROM rowship.migration WHERE applied_at IS NOT NULL
-              AND version > (SELECT coalesce(max(version), 0) FROM rowship.schema_version WHERE _origin >> 48 = ?)
-            """,
-            officeId)) {
-      Migration migration = readMigration(connection, (int) version);
-      String isNewOffice =
-          StoredChanges.getUnknownCondition(
-              migration.headVersionVector(), "o._origin", "o._origin_counter");
-      if (migration.addsConstraints()
-          && Sql.queryBoolean(
-              connection,
-              "SELECT EXISTS (SELECT FROM rowship.office o WHERE id = ? AND parent_id <> 0 AND NOT (%s))"
-                  .formatted(isNewOffice),
-              officeId)) {
-        return true;
-      }
-    }
-    return false;
+  public static int findFirstUnreportedVersion(Connection connection, int officeId)
+      throws SQLException {
+    return Sql.queryInt(
+        connection,
+        """
+        SELECT min(version) FROM rowship.migration WHERE applied_at IS NOT NULL
+          AND version > (SELECT coalesce(max(version), 0) FROM rowship.schema_version WHERE _origin >> 48 = ?)
+        """,
+        officeId);
   }
 
   static boolean needsBackfill(Connection connection) throws SQLException {

@@ -244,6 +244,7 @@ final class MigrationTransaction {
       planner.checkNewPartitions();
       if (!table.isInternal()) {
         compareConstraints(before, after, replayed);
+        after.recordNewChecks(connection, before, version);
       }
       if (!allowsConstraints) {
         planner.checkConstraints();

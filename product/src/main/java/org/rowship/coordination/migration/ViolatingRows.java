@@ -16,6 +16,7 @@ import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.MigrationProgress;
+import org.rowship.storage.catalog.RowChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableReader;
@@ -33,8 +34,8 @@ public final class ViolatingRows {
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   /**
-   * The replica role skips foreign key checks, so this returns a condition for each new key, and
-   * whether its parent is local.
+   * The replica role skips foreign key checks, so this returns a condition for each new key,
+   * whether its parent is local, and whether the script has created that parent.
    */
   private static final String ORPHAN_CONDITIONS =
       """
@@ -42,7 +43,8 @@ public final class ViolatingRows {
         format(CASE confmatchtype WHEN 'f' THEN 'num_nonnulls(%s) > 0' ELSE 'num_nulls(%s) = 0' END, string_agg(format('t.%I', a.attname), ', ')),
         confrelid::regclass, string_agg(format('p.%I%s OPERATOR(%s.%s) t.%I%s', p.attname, rowship.format_operand_cast(oprleft, p.atttypid),
           oprnamespace::regnamespace, oprname, a.attname, rowship.format_operand_cast(oprright, a.atttypid)), ' AND ')),
-        coalesce(pg_partition_root(confrelid), confrelid) NOT IN (SELECT relation FROM rowship.replicated_table)
+        coalesce(pg_partition_root(confrelid), confrelid) NOT IN (SELECT relation FROM rowship.replicated_table),
+        (SELECT rowship.is_own_xmin(xmin) FROM pg_type WHERE typrelid = confrelid)
       FROM pg_constraint k, unnest(conkey, confkey, conpfeqop) n (own, referenced, operator_id), pg_attribute a, pg_attribute p, pg_operator o
       WHERE conrelid = ?::regclass AND contype = 'f' AND convalidated AND conparentid = 0 AND k.oid::text <> ALL (?)
         AND (a.attrelid, a.attnum) = (conrelid, own) AND (p.attrelid, p.attnum) = (confrelid, referenced) AND o.oid = operator_id
@@ -58,20 +60,26 @@ public final class ViolatingRows {
       """;
 
   private final Connection connection;
+  private final boolean ignoresLocalChecks;
   private final ListMultimap<Integer, byte[]> keysByTableId = ArrayListMultimap.create();
 
   /** Omits the orphans of replicated tables, whose parents an offline office can have deleted. */
   private final ListMultimap<Integer, byte[]> invalidKeysByTableId = ArrayListMultimap.create();
 
+  /** Whether a row lacks its parent in a local table that each office fills itself. */
+  private boolean lacksLocalParent;
+
   /**
    * The rows that block a migration, without their values.
    *
    * @param hasLocalCause whether a row is invalid here although the head office had it when the
-   *     migration succeeded there, or its correction has not arrived
+   *     migration succeeded there, or its correction has not arrived, or a local table lacks its
+   *     parent
    */
   public record Result(List<Change> rows, boolean hasLocalCause) {}
 
-  private ViolatingRows(Connection connection) {
+  private ViolatingRows(Connection connection, boolean ignoresLocalChecks) {
+    this.ignoresLocalChecks = ignoresLocalChecks;
     this.connection = connection;
   }
 
@@ -80,13 +88,15 @@ public final class ViolatingRows {
    * rows that collide, the one that the head office had stays, or else the oldest. {@code
    * connection} must be in auto-commit mode. The violating tables are locked while their rows are
    * copied twice.
+   *
+   * @param ignoresLocalChecks whether only the migration's own immutable {@link RowChecks} count
    */
-  public static Result findRows(Connection connection, int officeId)
+  public static Result findRows(Connection connection, int officeId, boolean ignoresLocalChecks)
       throws SQLException, InterruptedException {
     LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return findRowsOnce(connection, officeId, backoff);
+        return findRowsOnce(connection, officeId, ignoresLocalChecks, backoff);
       } catch (SQLException e) {
         if (!SqlStates.isLockFailure(e) || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;
@@ -96,12 +106,13 @@ public final class ViolatingRows {
     }
   }
 
-  private static Result findRowsOnce(Connection connection, int officeId, LockBackoff backoff)
+  private static Result findRowsOnce(
+      Connection connection, int officeId, boolean ignoresLocalChecks, LockBackoff backoff)
       throws SQLException {
     if (!isMigrationBlocked(connection)) {
       return new Result(List.of(), false);
     }
-    ViolatingRows finder = new ViolatingRows(connection);
+    ViolatingRows finder = new ViolatingRows(connection, ignoresLocalChecks);
     String filter;
     String isUnseen;
     try {
@@ -129,7 +140,8 @@ public final class ViolatingRows {
     }
     return new Result(
         finder.readRows(finder.keysByTableId, filter),
-        !finder.readRows(finder.invalidKeysByTableId, "NOT (" + isUnseen + ")").isEmpty());
+        finder.lacksLocalParent
+            || !finder.readRows(finder.invalidKeysByTableId, "NOT (" + isUnseen + ")").isEmpty());
   }
 
   private static boolean isMigrationBlocked(Connection connection) throws SQLException {
@@ -153,6 +165,7 @@ public final class ViolatingRows {
       throws SQLException {
     String script = migration == null ? "" : migration.change().script();
     Sql.execute(connection, "SET LOCAL rowship.keeps_validation = on");
+    int blockedVersion = readNextVersion(connection);
     List<TableCopy> copies =
         TableCopy.runOnEmptiedTables(
             connection,
@@ -161,10 +174,14 @@ public final class ViolatingRows {
             migration == null ? List.of() : AlteredTables.predictIds(connection, script),
             currentCopies -> {
               if (migration != null && !script.isEmpty()) {
-                ConstraintNames.prepareNames(connection, catalog, migration);
-                ScriptRunner.runScript(connection, migration.change(), currentCopies);
+                runScript(catalog, migration, currentCopies);
               }
             });
+    if (ignoresLocalChecks) {
+      for (TableCopy copy : copies) {
+        RowChecks.dropOtherChecks(connection, copy.readCurrentTable().name(), blockedVersion);
+      }
+    }
     for (TableCopy copy : copies) {
       copy.runWithoutTriggers(() -> insertValidRows(copy));
     }
@@ -175,6 +192,20 @@ public final class ViolatingRows {
       for (TableCopy copy : copies) {
         copy.runWithoutTriggers(() -> removeOrphans(copy));
       }
+    }
+  }
+
+  private void runScript(Catalog catalog, Migration migration, List<TableCopy> copies)
+      throws SQLException {
+    List<TableDefinition> definitions = new ArrayList<>();
+    for (TableCopy copy : copies) {
+      definitions.add(TableDefinition.read(connection, copy.readCurrentTable()));
+    }
+    ConstraintNames.prepareNames(connection, catalog, migration);
+    ScriptRunner.runScript(connection, migration.change(), copies);
+    for (TableDefinition before : definitions) {
+      TableDefinition.read(connection, TableReader.readTable(connection, before.table().id()))
+          .recordNewChecks(connection, before, migration.version());
     }
   }
 
@@ -226,12 +257,12 @@ public final class ViolatingRows {
 
   private void removeOrphans(TableCopy copy) throws SQLException {
     Table table = copy.readCurrentTable();
-    record Reference(String orphanCondition, boolean isParentLocal) {}
+    record Reference(String orphanCondition, boolean isParentLocal, boolean isParentNew) {}
     for (Reference reference :
         Sql.query(
             connection,
             ORPHAN_CONDITIONS,
-            row -> new Reference(row.getString(1), row.getBoolean(2)),
+            row -> new Reference(row.getString(1), row.getBoolean(2), row.getBoolean(3)),
             table.name(),
             copy.getConstraintIds())) {
       String delete =
@@ -244,6 +275,7 @@ public final class ViolatingRows {
       keysByTableId.putAll(table.id(), keys);
       if (reference.isParentLocal()) {
         invalidKeysByTableId.putAll(table.id(), keys);
+        lacksLocalParent |= !reference.isParentNew() && !keys.isEmpty();
       }
     }
   }

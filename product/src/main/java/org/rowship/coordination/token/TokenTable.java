@@ -22,6 +22,7 @@ import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TokenSql;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.RevokedRows;
 import org.rowship.storage.store.TombstoneStore;
 
 /** Set-based statements on the tokens of one table. Writing needs the replica role. */
@@ -47,7 +48,7 @@ final class TokenTable {
       captured AS (
         INSERT INTO rowship.outbox_%7$s %8$s
         SELECT _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %9$s,
-          base_origin, base_counter, %10$s, key, row_values FROM written)
+          base_origin, base_counter, %10$s, key, row_values FROM written RETURNING table_id, edited_at, key, row_values)%11$s
       SELECT n FROM written
       """;
 
@@ -74,7 +75,8 @@ final class TokenTable {
       captured AS (
         INSERT INTO rowship.outbox_%4$s %5$s
         SELECT origin, counter, version, edited_at, token_epoch, token_holder, table_id,
-          base_origin, base_counter, %6$s, key, row_values FROM written LEFT JOIN evicted USING (key))
+          base_origin, base_counter, %6$s, key, row_values FROM written LEFT JOIN evicted USING (key)
+        RETURNING table_id, edited_at, key, row_values)%13$s
       SELECT n FROM written
       """;
 
@@ -150,7 +152,8 @@ final class TokenTable {
             LocalState.readOutboxIndex(connection),
             OUTBOX_COLUMNS,
             schemaVersion.tableId(),
-            schemaVersion.id());
+            schemaVersion.id(),
+            getRevocationClause(transfers));
     return Sql.query(
         connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
   }
@@ -186,9 +189,16 @@ final class TokenTable {
             Stamp.REVOCATION_EPOCH_STEP,
             schemaVersion.tableId() == TokenSql.TABLE_TOKEN_ID
                 ? "rowship.get_min_revocation_epoch(k.table_id::int)"
-                : "0");
+                : "0",
+            getRevocationClause(transfers));
     return Sql.query(
         connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
+  }
+
+  private static String getRevocationClause(List<Transfer> transfers) {
+    return transfers.stream().anyMatch(Transfer::isRevocation)
+        ? ", revoked AS (" + RevokedRows.getInsert("captured") + ")"
+        : "";
   }
 
   /** Orders the creation of a first token and the transfer of its table token. */

@@ -10,7 +10,6 @@ import org.rowship.coordination.migration.MigrationStore;
 import org.rowship.core.conflict.SetAsideSchedule;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
-import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.log.ChannelStatus;
@@ -18,10 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets aside the rows that violate a migration's constraint or a check of the head office, so that
- * none blocks changes for good. Any other rejection is left to an operator, because a fault of one
- * office, such as a local index or a replica trigger, would otherwise remove valid rows from every
- * office.
+ * Sets aside the rows that a migration rejects, since no office can keep them. Any other rejection
+ * is left to an operator, because one office's own constraint, index, replica trigger or clock
+ * would otherwise remove valid rows from every office.
  */
 public final class AutomaticSetAside {
   public static final Duration INTERVAL = Duration.ofSeconds(2);
@@ -30,9 +28,6 @@ public final class AutomaticSetAside {
 
   /** The other sources are office IDs. */
   private static final int MIGRATION_SOURCE_ID = -1;
-
-  /** The violations of NOT NULL and CHECK. */
-  private static final String CHECK_VIOLATION_STATES = "23502|23514";
 
   private final SetAsideService service;
   private final Replication replication;
@@ -78,6 +73,10 @@ public final class AutomaticSetAside {
             result.rowCount(),
             result.rows().get(0).tableName(),
             result.rows().get(0).cause());
+      } else {
+        LOG.warn(
+            "the cause of the rejected rows of {} can be local to this office, so they wait for an operator",
+            sourceId == MIGRATION_SOURCE_ID ? "the next migration" : "office " + sourceId);
       }
       return result.rowCount() > 0;
     } catch (SQLException | IllegalArgumentException e) {
@@ -88,20 +87,11 @@ public final class AutomaticSetAside {
 
   private SetAsideService.Result setChangesAside(int sourceId)
       throws SQLException, InterruptedException {
-    SetAsideService.Result result = new SetAsideService.Result(0, List.of());
-    if (pool.call(connection -> MigrationStore.lacksConstraints(connection, sourceId))) {
-      result = service.setInvalidRowsAside(sourceId, SqlStates::isRowRejection);
-    } else if (replication.isHeadOffice()) {
-      result =
-          service.setInvalidRowsAside(
-              sourceId, failure -> SqlStates.hasState(failure, CHECK_VIOLATION_STATES));
-    }
-    if (result.rowCount() == 0) {
-      LOG.warn(
-          "no shared constraint explains the rejected rows of office {}, so they wait for an operator",
-          sourceId);
-    }
-    return result;
+    int minVersion =
+        pool.call(connection -> MigrationStore.findFirstUnreportedVersion(connection, sourceId));
+    return minVersion == 0
+        ? new SetAsideService.Result(0, List.of())
+        : service.setInvalidRowsAside(sourceId, minVersion);
   }
 
   private static Duration readDelay(Connection connection) throws SQLException {

@@ -68,37 +68,41 @@ public record SetAsideService(
 
   /** Sets aside the rows that block the next migration, unless the cause is local. */
   synchronized Result setMigrationRowsAside() throws SQLException, InterruptedException {
-    ViolatingRows.Result result = findMigrationRows();
-    if (result.hasLocalCause()) {
-      throw new IllegalArgumentException(
-          "the next migration rejects rows that the head office has accepted, so they wait for an operator");
-    }
-    return setRowsAside(result.rows(), List.of(), false);
+    ViolatingRows.Result result = findMigrationRows(true);
+    return setRowsAside(result.hasLocalCause() ? List.of() : result.rows(), List.of(), false);
   }
 
   /**
-   * Sets aside the rows of the changes from {@code sourceId} whose table rejects them with an
-   * {@code isViolation} error.
+   * Sets aside the rows of the changes from {@code sourceId} that the migrations from {@code
+   * minVersion} reject at every office.
    */
-  synchronized Result setInvalidRowsAside(int sourceId, Predicate<SQLException> isViolation)
+  synchronized Result setInvalidRowsAside(int sourceId, int minVersion)
       throws SQLException, InterruptedException {
-    List<ApplyDryRun> selected =
+    List<ApplyDryRun> selected = new ArrayList<>();
+    for (ApplyDryRun dryRun :
         dryRuns.apply(
             status ->
-                status.officeId() == sourceId && ApplyFailure.describesRejection(status.cause()));
-    selected.forEach(dryRun -> dryRun.limitToConstraints(isViolation));
+                status.officeId() == sourceId && ApplyFailure.describesRejection(status.cause()))) {
+      dryRun.limitToConstraints();
+      runJob(dryRun);
+      if (!dryRun.getRejections().isEmpty()) {
+        dryRun.limitToMigrations(minVersion);
+        selected.add(dryRun);
+      }
+    }
     return setRowsAside(List.of(), selected, false);
   }
 
-  private ViolatingRows.Result findMigrationRows() throws SQLException, InterruptedException {
+  private ViolatingRows.Result findMigrationRows(boolean ignoresLocalChecks)
+      throws SQLException, InterruptedException {
     try (Connection connection = database.connect()) {
-      return ViolatingRows.findRows(connection, officeId);
+      return ViolatingRows.findRows(connection, officeId, ignoresLocalChecks);
     }
   }
 
   private synchronized Result setRowsAside(boolean dryRun)
       throws SQLException, InterruptedException {
-    return setRowsAside(findMigrationRows().rows(), dryRuns.apply(status -> true), dryRun);
+    return setRowsAside(findMigrationRows(false).rows(), dryRuns.apply(status -> true), dryRun);
   }
 
   private Result setRowsAside(

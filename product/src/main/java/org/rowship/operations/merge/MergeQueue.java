@@ -19,6 +19,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.storage.store.RevokedRows;
 import org.rowship.storage.store.SetAsideMarkers;
 
 /** The open losers that the merger has not examined. */
@@ -35,8 +36,7 @@ record MergeQueue(Connection connection) {
    * a winner 2 microseconds after the loser is from {@link SetAsideRule}.
    *
    * <p>Two deletes are redundant unless they come from different key changes. So is a token
-   * transfer that repeats the edit in the table, as when a release and a revocation have the same
-   * base.
+   * transfer that repeats the edit in the table, or one that a revocation has repeated.
    *
    * <p>Two equal inserts can be two upserts that each add to a value. They are redundant only if
    * the table has no value column, both rows predate its replication, or the loser is an adopted
@@ -45,7 +45,8 @@ record MergeQueue(Connection connection) {
   private static final String PAGE =
       """
       SELECT e.conflict_id, e.key, %1$s,
-        CASE WHEN e.row_values IS NULL THEN w._version IS NULL AND NOT EXISTS (
+        CASE WHEN e.token_holder NOT IN (0, e.origin >> 48) AND %15$s THEN true
+          WHEN e.row_values IS NULL THEN w._version IS NULL AND NOT EXISTS (
             SELECT FROM rowship.violation v WHERE (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head OFFSET 0)
             AND e.new_key IS NOT DISTINCT FROM (SELECT d.new_key FROM %12$s d WHERE d.compact_key = %13$s) AND e.new_key IS DISTINCT FROM '[]'
             OR %14$s
@@ -132,7 +133,8 @@ record MergeQueue(Connection connection) {
             TableInstaller.getAddedRowCondition("w._edited_at"),
             tombstones.getName(),
             tombstones.compactImage("e.key"),
-            SetAsideMarkers.getRemovalCondition()),
+            SetAsideMarkers.getRemovalCondition(),
+            RevokedRows.getCondition()),
         row ->
             new Candidate(
                 row.getLong(1),

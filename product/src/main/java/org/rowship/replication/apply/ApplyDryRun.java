@@ -10,8 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.core.change.Change;
@@ -19,6 +19,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.RowChecks;
 import org.rowship.storage.catalog.Table;
 
 /** Finds the changes that this office's tables reject, by applying them and rolling back. */
@@ -61,14 +62,27 @@ public abstract class ApplyDryRun implements LocalJob {
   private final Map<RowKey, Rejection> rejections = new LinkedHashMap<>();
   private final Set<RowKey> acceptedKeys = new HashSet<>();
 
-  private @Nullable Predicate<SQLException> isViolation;
+  private boolean endsAtTriggerFailure;
+
+  /** The tables that keep only the checks of the migrations from {@link #minVersion}. */
+  private Set<Integer> reducedTableIds = Set.of();
+
+  private int minVersion;
 
   /**
-   * Makes it end before the first change that fails in a trigger, or not with an {@code
-   * isViolation} error.
+   * Makes it end before the first change that its table does not reject itself, as in a trigger.
    */
-  public void limitToConstraints(Predicate<SQLException> isViolation) {
-    this.isViolation = isViolation;
+  public void limitToConstraints() {
+    endsAtTriggerFailure = true;
+  }
+
+  /**
+   * Makes it repeat the last run, with only those {@link RowChecks} of the rejecting tables that
+   * the migrations from {@code minVersion} have created. It then locks these tables exclusively.
+   */
+  public void limitToMigrations(int minVersion) {
+    this.minVersion = minVersion;
+    reducedTableIds = rejections.keySet().stream().map(RowKey::tableId).collect(Collectors.toSet());
   }
 
   /** Returns the last rejected change of each row. */
@@ -87,6 +101,12 @@ public abstract class ApplyDryRun implements LocalJob {
     rejections.clear();
     acceptedKeys.clear();
     Sql.execute(transaction.getConnection(), "SAVEPOINT dry_run; SET CONSTRAINTS ALL DEFERRED");
+    for (int tableId : reducedTableIds) {
+      RowChecks.dropOtherChecks(
+          transaction.getConnection(),
+          transaction.getCatalog().getTable(tableId).name(),
+          minVersion);
+    }
     transaction.getChecks().beginDryRun();
     try {
       tryAllChanges(transaction);
@@ -138,8 +158,8 @@ public abstract class ApplyDryRun implements LocalJob {
       return;
     }
     Change change = changes.get(0);
-    if (isViolation != null
-        && !(isViolation.test(failure) && isRejectedByTable(transaction, change, failure))) {
+    if ((endsAtTriggerFailure && !isRejectedByTable(transaction, change, failure))
+        || !(reducedTableIds.isEmpty() || reducedTableIds.contains(change.key().tableId()))) {
       throw new OtherRejectionException();
     } else if (!acceptedKeys.contains(change.key())) {
       Change stampOnly =
@@ -159,6 +179,7 @@ public abstract class ApplyDryRun implements LocalJob {
     Table table = transaction.getCatalog().getTable(change.key().tableId());
     ServerErrorMessage error = SqlStates.getServerError(failure);
     return error != null
+        && SqlStates.isRowRejection(failure)
         && !table.isInternal()
         && (!table.observesEachChange()
             || error.getWhere() == null
