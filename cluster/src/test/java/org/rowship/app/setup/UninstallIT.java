@@ -11,7 +11,9 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
+import org.rowship.cluster.process.ManagedProcess;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class UninstallIT {
@@ -156,6 +158,12 @@ final class UninstallIT {
                 "depot",
                 "SELECT rolname FROM pg_roles WHERE rolname ~ '^rowship_' UNION SELECT slot_name FROM pg_replication_slots"))
         .isEmpty();
+    ManagedProcess agent = cluster.getOffice("depot").getAgent();
+    Waits.waitUntilAsserted(
+        () -> assertThat(agent.getState()).isEqualTo(ManagedProcess.State.STOPPED));
+    assertThat(cluster.readAgentLog("depot"))
+        .contains("Rowship has been uninstalled")
+        .doesNotContain("office recover");
     cluster.deleteDisk("depot");
     cluster.start("depot", ProcessKind.BOTH);
   }

@@ -117,7 +117,7 @@ class HandoverIT {
 
   @Test
   @Order(5)
-  void statusAndDoctorReportTheRetirement() throws Exception {
+  void statusDoctorAndWaitReportTheRetirement() throws Exception {
     Waits.waitUntilAsserted(
         () -> {
           CommandResult status = cluster.runCommand("status", "--office", DEPOT);
@@ -128,6 +128,9 @@ class HandoverIT {
               .contains("this office gets no changes");
         });
     assertThat(cluster.runCommand("status").stdout()).doesNotContain("it is retired");
+    CommandResult wait = cluster.runCommand("wait", "--office", DEPOT, "--timeout", "10s");
+    wait.assertFailure(DEPOT + " is retired, so it gets no changes and cannot wait");
+    assertThat(wait.stderr()).doesNotContain("head:");
   }
 
   /** A delete gets its edit time after the rows that its statement has written. */

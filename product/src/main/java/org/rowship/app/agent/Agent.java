@@ -86,7 +86,7 @@ public final class Agent {
       return SqlStates.hasState(e, SqlStates.INVALID_PASSWORD)
           ? new SQLException(
               e.getMessage()
-                  + "; if the database was restored to before the office's last rebuild, run 'rowship office recover' with a superuser's --database",
+                  + "; after 'rowship uninstall', stop this agent and disable its service; if the database was restored to before the office's last rebuild, run 'rowship office recover' with a superuser's --database",
               e.getSQLState(),
               e)
           : e;

@@ -129,7 +129,7 @@ final class Operations implements AutoCloseable {
     tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));
     session.startLateEdits(changes -> LossDetector.findLostChanges(probes, changes));
     session.startMigrations(() -> LossDetector.findSurvivingChanges(probes));
-    tasks.register(probes.registerEndpoint(admin, releases::getReleases));
+    tasks.register(probes.registerEndpoint(admin, releases::getReleases, tokens::isRetired));
     admin.setUnavailableCause(null);
     tasks.<AutoCloseable>register(() -> admin.setUnavailableCause(CONNECTING));
   }

@@ -47,7 +47,7 @@ final class UninstallCommand implements Callable<Integer> {
           () ->
               (dryRun.isEnabled()
                       ? "Would remove Rowship from the database %s and %s of its tables. Nothing was changed."
-                      : "Removed Rowship from the database %s and %s of its tables. Unless it is a copy, retire its office.")
+                      : "Removed Rowship from the database %s and %s of its tables. Unless it is a copy, disable its agent's service, and retire its office.")
                   .formatted(report.database(), report.tables().size()));
     }
     return 0;

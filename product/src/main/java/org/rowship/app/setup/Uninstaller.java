@@ -28,6 +28,9 @@ public final class Uninstaller {
   /** A running agent stores its marks with a delay. */
   private static final Duration SHIPPING_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A running agent reconnects after at most 5 s. */
+  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(15);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private static final String PREPARATION =
@@ -87,6 +90,7 @@ public final class Uninstaller {
       requireNoObstacles();
       return report;
     }
+    boolean wasAgentRunning = isAgentConnected();
     excludeAgent();
     connection.setAutoCommit(false);
     TableLocks.lockTables(
@@ -101,8 +105,33 @@ public final class Uninstaller {
     Sql.execute(connection, Sql.readScript("uninstall.sql"));
     // Dropping a slot cannot be rolled back. The agent replaces a missing one.
     ReplicationSlot.dropAll(connection);
+    if (wasAgentRunning) {
+      waitUntilAgentBlocked();
+    }
     connection.commit();
     return report;
+  }
+
+  private boolean isAgentConnected() throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT count(*) > 0" + AGENT_BACKENDS);
+  }
+
+  /**
+   * An agent that waits for this transaction then finds no installation, and exits. A later login
+   * fails like one with a wrong password, because the role is dropped.
+   */
+  private void waitUntilAgentBlocked() throws SQLException, InterruptedException {
+    for (Deadline deadline = Deadline.after(RECONNECTION_TIMEOUT);
+        !deadline.isExpired();
+        Thread.sleep(POLL_INTERVAL.toMillis())) {
+      Sql.execute(connection, "SELECT pg_stat_clear_snapshot()");
+      if (Sql.queryBoolean(
+          connection,
+          "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE query = ? AND pg_backend_pid() = ANY (pg_blocking_pids(pid)))",
+          StoredFormat.VERSION_QUERY)) {
+        return;
+      }
+    }
   }
 
   private void requireNoObstacles() throws SQLException {
@@ -123,9 +152,7 @@ public final class Uninstaller {
         ;
         Thread.sleep(POLL_INTERVAL.toMillis())) {
       long changeCount = unshippedEdits.countEdits();
-      if (changeCount == 0
-          || deadline.isExpired()
-          || Sql.queryBoolean(connection, "SELECT count(*) = 0" + AGENT_BACKENDS)) {
+      if (changeCount == 0 || deadline.isExpired() || !isAgentConnected()) {
         return changeCount;
       }
     }
@@ -139,7 +166,7 @@ public final class Uninstaller {
     }
   }
 
-  /** Takes the agent's lock. A running agent then finds no installation, and exits. */
+  /** Takes the agent's lock, and ends its connections. */
   private void excludeAgent() throws SQLException {
     do {
       Sql.execute(connection, "SELECT pg_terminate_backend(pid)" + AGENT_BACKENDS);

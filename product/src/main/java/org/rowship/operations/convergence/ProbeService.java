@@ -1,6 +1,7 @@
 package org.rowship.operations.convergence;
 
 import com.google.common.collect.ImmutableSet;
+import java.net.HttpURLConnection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
@@ -107,8 +109,27 @@ public final class ProbeService {
 
   /** Serves {@link Convergence} until the result is closed. */
   public AutoCloseable registerEndpoint(
-      AdminServer admin, Supplier<Map<Integer, OfficeRelease>> releases) {
-    return admin.register(Probe.ENDPOINT, probe -> runCheckedProbe(probe, releases.get()));
+      AdminServer admin,
+      Supplier<Map<Integer, OfficeRelease>> releases,
+      BooleanSupplier isRetired) {
+    return admin.register(
+        Probe.ENDPOINT,
+        probe -> {
+          requireActive(isRetired);
+          Probe.Result result = runCheckedProbe(probe, releases.get());
+          requireActive(isRetired);
+          return result;
+        });
+  }
+
+  /** No office answers a retired one, so the result would blame them. */
+  private void requireActive(BooleanSupplier isRetired) throws AdminException {
+    if (isRetired.getAsBoolean()) {
+      throw new AdminException(
+          HttpURLConnection.HTTP_CONFLICT,
+          replication.getTopology().getName(replication.getOfficeId())
+              + " is retired, so it gets no changes and cannot wait for the other offices; run this command at an active office");
+    }
   }
 
   /**

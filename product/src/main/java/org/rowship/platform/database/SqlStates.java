@@ -19,6 +19,7 @@ public final class SqlStates {
   public static final String INVALID_OBJECT_DEFINITION = "42P17";
   public static final String SERIALIZATION_FAILURE = "40001";
   public static final String TOO_MANY_CONNECTIONS = "53300";
+  public static final String UNDEFINED_TABLE = "42P01";
   public static final String UNDEFINED_OBJECT = "42704";
   public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
   public static final String INVALID_PASSWORD = "28P01";

@@ -4,17 +4,29 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.FatalAgentException;
 
 /** Compares the format of a database with that of this release. */
 public final class StoredFormat {
+  /** An agent's first query of a session that locks a table of the schema {@code rowship}. */
+  public static final String VERSION_QUERY = "SELECT max(format_version) FROM rowship.local_state";
+
   private StoredFormat() {}
 
-  /** Returns 0 if Rowship is not installed. */
+  /** Returns 0 if Rowship is not installed. Waits for an uncommitted {@code uninstall}. */
   public static int readVersion(Connection connection) throws SQLException {
-    return Sql.hasRelation(connection, "rowship.local_state")
-        ? Sql.queryInt(connection, "SELECT max(format_version) FROM rowship.local_state")
-        : 0;
+    try {
+      return Sql.hasRelation(connection, "rowship.local_state")
+          ? Sql.queryInt(connection, VERSION_QUERY)
+          : 0;
+    } catch (SQLException e) {
+      if (SqlStates.hasState(e, SqlStates.UNDEFINED_TABLE)) {
+        throw new FatalAgentException(
+            "Rowship has been uninstalled from this database; disable this agent's service");
+      }
+      throw e;
+    }
   }
 
   /** Returns whether an upgrade is due or unfinished. Refuses a newer format. */

@@ -78,7 +78,7 @@ class ConvergenceTest {
               Set::of,
               tasks);
       if (office.id() == 4) {
-        probes.registerEndpoint(admin, Map::of);
+        probes.registerEndpoint(admin, Map::of, () -> false);
         admin.register(StatusService.GET, status::getStatus);
       }
     }
