@@ -32,9 +32,11 @@ BEGIN
   RETURN coalesce(active_value, (SELECT CASE WHEN is_agent THEN reset_val ELSE boot_val END FROM pg_settings WHERE lower(name) = setting_name));
 END $$;
 
-CREATE OR REPLACE FUNCTION rowship.record_active_settings() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+-- time_zone is the value of a session that began after read_at, or null. See ActiveSettings.
+CREATE OR REPLACE FUNCTION rowship.record_active_settings(time_zone text, read_at timestamptz) RETURNS void
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   INSERT INTO rowship.server_setting
-  SELECT name, rowship.get_active_setting(name), pg_postmaster_start_time(), statement_timestamp()
+  SELECT name, coalesce(CASE name WHEN 'timezone' THEN time_zone END, rowship.get_active_setting(name)), pg_postmaster_start_time(), read_at
   FROM unnest(ARRAY['datestyle', 'search_path', 'timezone']) name WHERE rowship.find_recorded_setting(name) IS NULL
   ON CONFLICT (name) DO UPDATE SET (value, server_started_at, recorded_at) = (excluded.value, excluded.server_started_at, excluded.recorded_at);
 $$;

@@ -111,6 +111,20 @@ final class TableSettingsIT {
     }
   }
 
+  @Test
+  void ignoresATimeZoneThatWasEditedBeforeTheAgentStarted() throws Exception {
+    cluster.kill(HEAD, ProcessKind.BOTH);
+    cluster.start(HEAD, ProcessKind.DATABASE);
+    try {
+      cluster.executeAsAdmin(HEAD, "ALTER SYSTEM SET timezone = 'Asia/Tokyo'");
+      cluster.start(HEAD, ProcessKind.AGENT);
+      cluster.waitUntilValue(HEAD, "SELECT rowship.find_recorded_setting('timezone') > ''", "t");
+      assertThat(readHeadSettings()).isEqualTo("Europe/Ljubljana ISO, DMY");
+    } finally {
+      cluster.executeAsAdmin(HEAD, "ALTER SYSTEM RESET ALL");
+    }
+  }
+
   /** The server writes this file at its start. */
   @Test
   void commandLinePrecedesTheConfigurationFiles() throws Exception {

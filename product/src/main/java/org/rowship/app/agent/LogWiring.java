@@ -8,6 +8,7 @@ import org.rowship.coordination.membership.RetirementRepair;
 import org.rowship.coordination.recovery.PostgresHistoryStore;
 import org.rowship.coordination.recovery.SampleArchive;
 import org.rowship.core.route.Route;
+import org.rowship.platform.database.ActiveSettings;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
 import org.rowship.storage.catalog.IndexFunctions;
@@ -60,7 +61,12 @@ final class LogWiring {
               office.applied.get());
         });
     office.scheduler.schedule(
-        "application-settings", SETTINGS_INTERVAL, office.catalogs::refreshApplicationSettings);
+        "application-settings",
+        SETTINGS_INTERVAL,
+        connection -> {
+          ActiveSettings.recordSettings(office.database, connection);
+          office.catalogs.refreshApplicationSettings(connection);
+        });
     office.tasks.startPeriodic(
         "retirement-repair",
         RETIREMENT_INTERVAL,

@@ -8,6 +8,7 @@ import org.rowship.coordination.recovery.LocationGuard;
 import org.rowship.core.route.RouteTable;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.ActiveSettings;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.JobScheduler;
@@ -77,6 +78,7 @@ final class OfficeContext {
     LogRepair.repairChannels(claimConnection, officeId);
     LogRetention.deleteAbandonedChunks(claimConnection, officeId);
     ShadowCleaner.completeRestoredExchange(claimConnection);
+    ActiveSettings.recordSettings(database, claimConnection);
     catalogs = new CatalogCache(claimConnection);
     marks = new Marks(claimConnection);
     applied =

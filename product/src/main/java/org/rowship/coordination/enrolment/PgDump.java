@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.rowship.platform.database.ClientPrograms;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.LibpqLogin;
 import org.rowship.platform.database.Sql;
@@ -151,7 +152,8 @@ final class PgDump {
   }
 
   private ProcessBuilder createBuilder(String name, List<String> arguments) throws SQLException {
-    ProcessBuilder builder = new ProcessBuilder(findProgram(name)).redirectErrorStream(true);
+    ProcessBuilder builder =
+        new ProcessBuilder(ClientPrograms.findProgram(connection, name)).redirectErrorStream(true);
     builder.command().addAll(arguments);
     return builder;
   }
@@ -162,18 +164,5 @@ final class PgDump {
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException(builder.command().get(0) + " could not write the schema: " + output);
     }
-  }
-
-  /** Prefers the server's own program to that on the PATH, which may be too old for it. */
-  private String findProgram(String name) throws SQLException {
-    if (!Sql.queryBoolean(connection, "SELECT has_function_privilege('pg_config()', 'EXECUTE')")) {
-      return name;
-    }
-    Path program =
-        Sql.queryOne(
-            connection,
-            "SELECT setting FROM pg_config() WHERE name = 'BINDIR'",
-            row -> Path.of(row.getString(1), name));
-    return Files.isExecutable(program) ? program.toString() : name;
   }
 }

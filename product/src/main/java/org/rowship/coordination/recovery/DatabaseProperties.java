@@ -5,10 +5,7 @@ import java.sql.SQLException;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaScripts;
 
-/**
- * Carries the database's owner, privileges and settings through a dump, which omits them, and
- * records the settings that the server has loaded.
- */
+/** Carries the database's owner, privileges and settings through a dump, which omits them. */
 public final class DatabaseProperties {
   private DatabaseProperties() {}
 
@@ -16,10 +13,6 @@ public final class DatabaseProperties {
   public static void synchronizeProperties(Connection connection) throws SQLException {
     if (SchemaScripts.isInstalled(connection, "superuser/33_database_properties.sql")) {
       Sql.execute(connection, "SELECT rowship.synchronize_database_properties()");
-    }
-    // This must soon follow each load of the configuration files, which can then change again.
-    if (SchemaScripts.isInstalled(connection, "superuser/31_server_setting.sql")) {
-      Sql.execute(connection, "SELECT rowship.record_active_settings()");
     }
   }
 }
