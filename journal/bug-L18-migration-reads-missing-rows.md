@@ -58,3 +58,15 @@ rows itself. Such a script is more likely than SQL that only one office stores.
 fills, let the head office refuse by the same rule, while the script can still be changed.
 
 **Case.** `migration_branch_copies_no_rows`.
+
+## Blocks that 0.3.0 has issued (closed)
+
+0.4.0 ships no blocks, but an upgraded office still runs the old ones. It exempted each block that had changed the catalog, because the counts
+could not tell a query from the scan of an index build or a new partition. It also missed a write of no rows under an earlier statement's lock.
+
+The DDL recorder now notes the scan count at the start and the end of each DDL statement. A scan between two statements, or in `CREATE TABLE AS`,
+is a query, whatever its text. If the script also holds a write lock on a local table, the office repeats the block with its rows put back. Before
+a first copy, it fails and names the remedy. The scan of the default partition, which sank the reverted attempt, lies inside a DDL statement.
+
+It errs towards needing the rows: a block that only checks them counts too, if an earlier statement wrote a local table. So does a scan by DDL
+at an office where `rowship upgrade` has not installed the recorder. Test: `MigrationUpgradeIT`.

@@ -82,6 +82,14 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   FROM access a LEFT JOIN pg_index ON indexrelid = a.oid JOIN pg_class c ON c.oid = coalesce(indrelid, a.oid);
 $$;
 
+CREATE OR REPLACE FUNCTION rowship.count_source_scans(table_oids oid[]) RETURNS bigint LANGUAGE sql
+RETURN (SELECT coalesce(sum(scan_count), 0) FROM rowship.list_row_accesses(table_oids) WHERE kind = 'source');
+
+-- Returns whether a migration's script has started a statement that writes a local table or sequence. The agent owns its copies of rows.
+CREATE OR REPLACE FUNCTION rowship.has_local_write_lock(table_oids oid[]) RETURNS boolean LANGUAGE sql
+RETURN EXISTS (SELECT FROM pg_locks JOIN pg_class c ON c.oid = relation WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
+  AND pg_get_userbyid(relowner) <> session_user AND rowship.is_local_target(c, table_oids));
+
 -- Returns the commands that repeat the builds of the indexes and materialized views which this transaction has created, and which call a function
 -- that needs the session's search path and that the caller cannot alter.
 CREATE OR REPLACE FUNCTION rowship.list_foreign_function_builds() RETURNS TABLE (command text, function_name text)

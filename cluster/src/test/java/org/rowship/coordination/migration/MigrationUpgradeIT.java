@@ -21,22 +21,28 @@ final class MigrationUpgradeIT {
             """
             CREATE TABLE scan (id int PRIMARY KEY, code text) PARTITION BY LIST (id);
             CREATE TABLE scan_default PARTITION OF scan DEFAULT;
-            CREATE TABLE note (id int)""")) {
+            CREATE TABLE note (id int); CREATE TABLE job (command text); CREATE TABLE report (id int)""")) {
       cluster.startReleased(ReleasedVersion.FORMAT_3);
       cluster.runReleasedCommand("wait").assertSuccess();
       cluster.kill("upgraded", ProcessKind.AGENT);
       cluster.execute("upgraded", "INSERT INTO scan VALUES (1)");
+      cluster.execute(
+          "upgraded", "INSERT INTO job VALUES ('INSERT INTO report SELECT id FROM scan')");
       Path file =
           Files.writeString(
               cluster.getDirectory().resolve("released.sql"),
               """
               DO 'BEGIN CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1); INSERT INTO note VALUES (1); END';
-              PREPARE add_note AS INSERT INTO note VALUES (2); EXECUTE add_note""");
+              PREPARE add_note AS INSERT INTO note VALUES (2); EXECUTE add_note;
+              DELETE FROM report;
+              DO 'DECLARE query text; BEGIN CREATE TABLE extra (); FOR query IN TABLE job LOOP EXECUTE query; END LOOP; END'""");
       cluster.runReleasedCommand("schema", "apply", file.toString()).assertSuccess();
 
       cluster.upgradeOffice("upgraded");
       cluster.upgradeOffice("head");
       cluster.waitUntilConverged();
+      // The block has run while the row was being moved to its new partition.
+      assertThat(cluster.queryStrings("upgraded", "TABLE report")).containsExactly("1");
       assertThatThrownBy(
               () ->
                   cluster.execute(

@@ -69,7 +69,7 @@ final class AbsentRows {
           if (!hasFirstCopy) {
             throw new IllegalArgumentException(
                 ScriptChecks.abbreviateStatement(tokens)
-                    + " reads replicated rows and writes a local table, so it needs this office's first copy; if that waits for the migration, disable the local trigger that reads the rows, or rebuild this office");
+                    + " reads replicated rows and writes a local table, so it needs this office's first copy; if that waits for the migration, disable the local trigger that reads the rows, or rebuild this office in a new database");
           }
           connection.rollback(start);
           runWithRows(execution);
@@ -91,15 +91,15 @@ final class AbsentRows {
     }
   }
 
-  /** Before format 4, a script could have a block, whose DDL scans tables too. */
   private boolean derivesLocalRows(SqlTokens statement, Sql.Action execution) throws SQLException {
-    if (StatementKind.of(statement) == StatementKind.SCHEMA) {
+    StatementKind kind = StatementKind.of(statement);
+    if (kind == StatementKind.SCHEMA) {
       execution.run();
       return false;
+    } else if (kind == StatementKind.ROWS && !ScriptChecks.isFunctionCall(connection, statement)) {
+      return RowAccesses.measureStatement(connection, tableOids, execution).derivesLocalRows();
     }
-    RowAccesses accesses = RowAccesses.measureStatement(connection, tableOids, execution);
-    return accesses.derivesLocalRows()
-        && (StatementKind.fillsNewTable(statement) || !accesses.hasChangedCatalog());
+    return BlockQueries.derivesLocalRows(connection, tableOids, execution);
   }
 
   private void runWithRows(Sql.Action execution) throws SQLException {

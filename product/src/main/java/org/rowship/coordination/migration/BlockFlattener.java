@@ -1,6 +1,5 @@
 package org.rowship.coordination.migration;
 
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -10,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.database.SqlTokens;
@@ -39,17 +36,9 @@ final class BlockFlattener {
     void runStatement(String statement) throws SQLException;
   }
 
-  /** See {@code 24_ddl_recorder.sql}. {@code statement} is null if no function has run it. */
-  private record Event(
-      String event,
-      String tag,
-      String role,
-      @Nullable String statement,
-      Map<String, String> settings) {}
-
-  private record Execution(List<Event> events, RowAccesses accesses) {
+  private record Execution(List<DdlEvent> events, RowAccesses accesses) {
     List<String> listTags() {
-      return events.stream().map(Event::tag).toList();
+      return events.stream().map(DdlEvent::tag).toList();
     }
   }
 
@@ -109,7 +98,7 @@ final class BlockFlattener {
     connection.releaseSavepoint(start);
     String previousText = null;
     int index = 0;
-    for (Event event : execution.events()) {
+    for (DdlEvent event : execution.events()) {
       // One EXECUTE can have several statements, and each of their events has its whole text.
       index = Objects.equals(event.statement(), previousText) ? index + 1 : 0;
       previousText = event.statement();
@@ -177,16 +166,16 @@ final class BlockFlattener {
 
   /** Omits the DDL that other DDL runs, as in an extension's script. */
   private Execution recordExecution(Sql.Action action) throws SQLException {
-    ScriptRunner.setLocal(connection, "rowship.executed_ddl", "[");
-    RowAccesses accesses = RowAccesses.measureStatement(connection, tableOids, action);
-    String json = ScriptRunner.readSetting(connection, "rowship.executed_ddl");
-    ScriptRunner.setLocal(connection, "rowship.executed_ddl", "");
-    List<Event> events = new ArrayList<>();
+    List<DdlEvent> allEvents = new ArrayList<>();
+    RowAccesses accesses =
+        RowAccesses.measureStatement(
+            connection,
+            tableOids,
+            () -> allEvents.addAll(DdlEvent.recordEvents(connection, action)));
+    List<DdlEvent> events = new ArrayList<>();
     int depth = 0;
-    for (Event event :
-        Json.decode(
-            json.replaceFirst(",?\\z", "]").getBytes(StandardCharsets.UTF_8), Event[].class)) {
-      if (event.event().equals("ddl_command_end")) {
+    for (DdlEvent event : allEvents) {
+      if (event.isEnd()) {
         depth--;
       } else if (depth++ == 0 && event.statement() != null) {
         events.add(event);

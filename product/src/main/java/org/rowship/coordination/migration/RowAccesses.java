@@ -15,11 +15,7 @@ import org.rowship.platform.database.Sql;
  * @param writeCount the same for all relations but the catalogs
  */
 record RowAccesses(
-    long sourceScanCount,
-    long localScanCount,
-    long localWriteCount,
-    long writeCount,
-    boolean hasChangedCatalog) {
+    long sourceScanCount, long localScanCount, long localWriteCount, long writeCount) {
   private record Counts(String kind, long scanCount, long writeCount) {}
 
   /** Runs {@code statement}. {@code tableOids} is an SQL array of replicated tables. */
@@ -43,8 +39,7 @@ record RowAccesses(
         scanCounts.getOrDefault("source", 0L),
         scanCounts.getOrDefault("local", 0L),
         writeCounts.getOrDefault("local", 0L),
-        writeCounts.values().stream().mapToLong(Long::longValue).sum() - catalogWriteCount,
-        catalogWriteCount > 0);
+        writeCounts.values().stream().mapToLong(Long::longValue).sum() - catalogWriteCount);
   }
 
   /** Returns all users' replicated tables as an SQL array. It needs the agent's role. */

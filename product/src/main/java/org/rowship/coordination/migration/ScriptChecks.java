@@ -35,7 +35,7 @@ final class ScriptChecks {
   void runStatements(String script) throws SQLException {
     for (String statement : SqlTokens.splitScript(script)) {
       SqlTokens tokens = new SqlTokens(statement);
-      if (StatementKind.of(tokens) == StatementKind.CODE || isFunctionCall(tokens)) {
+      if (StatementKind.of(tokens) == StatementKind.CODE || isFunctionCall(connection, tokens)) {
         List<String> statements =
             new BlockFlattener(connection, tableOids, statement).flattenBlock(this::runStatement);
         String replacement = "\n" + String.join("\n", statements);
@@ -75,7 +75,7 @@ final class ScriptChecks {
   }
 
   /** Returns whether it is a query that names a function which PostgreSQL does not supply. */
-  private boolean isFunctionCall(SqlTokens statement) throws SQLException {
+  static boolean isFunctionCall(Connection connection, SqlTokens statement) throws SQLException {
     return statement.matches(0, "select|with")
         && Collections.disjoint(statement.listValues(), List.of("into", "update", "delete"))
         && Sql.queryBoolean(
