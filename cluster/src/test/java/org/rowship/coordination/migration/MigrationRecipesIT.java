@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.configuration.FluentConfiguration;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,17 @@ final class MigrationRecipesIT {
           .withSeed("INSERT INTO shipment SELECT generate_series(1, 300), 1");
 
   @TempDir Path project;
+
+  /** Each tool first creates its schema directly, which the other's history table would prevent. */
+  @AfterEach
+  void removeHistoryTables() throws Exception {
+    for (String table :
+        cluster.queryStrings(
+            "head",
+            "SELECT tgrelid::regclass::text FROM pg_trigger WHERE tgname = 'rowship_migration_history'")) {
+      cluster.runCommand("table", "remove", table).assertSuccess();
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"on, true", "true, true", "1, true", "YES, true", "false, false", "'', false"})
@@ -99,6 +111,11 @@ final class MigrationRecipesIT {
     assertThatThrownBy(() -> configureFlyway("depot").load().migrate())
         .hasStackTraceContaining("would mark a migration as done");
     assertThat(cluster.queryString("depot", "SELECT to_regclass('trailer')")).isNull();
+    assertThatThrownBy(() -> configureFlyway("head").load().migrate())
+        .hasStackTraceContaining("CREATE TABLE is refused: it would change only the head office");
+    assertThat(cluster.queryString("head", "SELECT to_regclass('trailer')")).isNull();
+    assertThat(configureFlyway("head").load().info().current().getVersion()).hasToString("1");
+    assertOnlyLocalDdlIsAccepted();
     Path schemaChange =
         writeFile(
             "V2__add_axles.sql",
@@ -129,6 +146,28 @@ final class MigrationRecipesIT {
           .isEqualTo("5$");
       assertThat(cluster.queryLong(office, "SELECT get_surcharge()")).isEqualTo(7);
     }
+  }
+
+  private static void assertOnlyLocalDdlIsAccepted() throws Exception {
+    try (Connection connection = cluster.connect("head")) {
+      Sql.execute(connection, "SET application_name = 'reports'");
+      for (String statement :
+          List.of(
+              "CREATE INDEX CONCURRENTLY truck_index ON truck (id)",
+              "DROP FUNCTION get_surcharge",
+              "GRANT SELECT ON truck TO PUBLIC")) {
+        assertThatThrownBy(() -> Sql.execute(connection, statement))
+            .hasMessageContaining("SET rowship.local_ddl = on");
+      }
+      assertThat(Sql.hasRelation(connection, "truck_index")).isFalse();
+      Sql.execute(
+          connection,
+          """
+          CREATE TEMP TABLE scratch (id serial PRIMARY KEY); DROP TABLE scratch; REINDEX TABLE truck;
+          SET rowship.local_ddl = on; CREATE INDEX truck_index ON truck (id); RESET rowship.local_ddl;
+          SET application_name = psql; DROP INDEX truck_index""");
+    }
+    cluster.execute("depot", "SET application_name = 'reports'; CREATE INDEX ON truck (id)");
   }
 
   @Test
@@ -176,6 +215,15 @@ final class MigrationRecipesIT {
       assertThat(cluster.queryString(office, "SELECT label || width || zone FROM yard_dock"))
           .isEqualTo("north dock3${a} 5%");
     }
+
+    // Django commits a model with a foreign key before it inserts the history row.
+    writeDjangoMigration(
+        7,
+        "CreateModel('Crane', [('id', BigAutoField(primary_key=True)), ('dock', ForeignKey('yard.Dock', CASCADE))])");
+    django.runCommand("head", "migrate").assertFailure("run Django's rowship_migrate");
+    django.runCommand("head", "rowship_migrate").assertSuccess();
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM yard_crane")).isZero();
   }
 
   private static void replicateHistory(String historyTable, String table) throws Exception {
