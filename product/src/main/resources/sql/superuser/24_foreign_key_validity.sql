@@ -5,11 +5,15 @@
 -- Before PostgreSQL 18, a partitioned table cannot be restored with such a key.
 CREATE OR REPLACE FUNCTION rowship.mark_foreign_keys_not_valid(constraint_ids oid[]) RETURNS void
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  UPDATE pg_constraint SET convalidated = false
-  WHERE oid = ANY (constraint_ids) AND contype = 'f' AND conparentid = 0 AND convalidated
-    AND (SELECT relkind FROM pg_class c WHERE c.oid = conrelid) = 'r'
-    AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-      WHERE tgrelid IN (conrelid, confrelid) AND tgname = '~rowship_stamp' AND pronamespace = 'rowship'::regnamespace);
+  WITH RECURSIVE marked (constraint_id, is_partitioned) AS (
+    SELECT k.oid, relkind = 'p' FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid
+    WHERE k.oid = ANY (constraint_ids) AND contype = 'f' AND conparentid = 0
+      AND (relkind = 'r' OR current_setting('server_version_num')::int >= 180000)
+      AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+        WHERE tgrelid IN (conrelid, confrelid) AND tgname = '~rowship_stamp' AND pronamespace = 'rowship'::regnamespace)
+    -- VALIDATE CONSTRAINT would skip a partition whose key is valid.
+    UNION ALL SELECT k.oid, true FROM marked JOIN pg_constraint k ON conparentid = constraint_id WHERE is_partitioned)
+  UPDATE pg_constraint SET convalidated = false WHERE oid IN (SELECT constraint_id FROM marked) AND convalidated;
 $$;
 
 -- A dry run that needs to know which keys a migration validates sets rowship.keeps_validation.

@@ -75,6 +75,9 @@ public final class DumpRestorer {
     if (connection.getMetaData().getDatabaseMajorVersion() < 17) {
       script = DumpScript.removeMaintainPrivilege(script);
     }
+    if (connection.getMetaData().getDatabaseMajorVersion() < 18) {
+      script = DumpScript.validatePartitionedForeignKeys(script);
+    }
     script =
         DumpScript.filterSettings(
             script,

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.postgresql.core.Parser;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlTokens;
@@ -83,6 +84,23 @@ public final class DumpScript {
       int first = index == start + 1 ? index : index - 1;
       (end == start + 2 ? statement : statement.subList(first, first + 2))
           .forEach(token -> editor.replaceToken(token, ""));
+    }
+    return editor.finishScript();
+  }
+
+  /**
+   * Removes {@code NOT VALID} from the foreign keys of partitioned tables, which servers before
+   * version 18 refuse. pg_dump writes {@code ONLY} for each other table.
+   */
+  public static String validatePartitionedForeignKeys(String script) {
+    DumpScript editor = new DumpScript(script);
+    for (List<Token> statement : splitStatements(script)) {
+      String words = statement.stream().map(Token::toLowerCase).collect(Collectors.joining(" "));
+      if (words.matches("(?s)alter table (?!only ).* foreign key \\(.* not valid ;")) {
+        statement
+            .subList(statement.size() - 3, statement.size() - 1)
+            .forEach(token -> editor.replaceToken(token, ""));
+      }
     }
     return editor.finishScript();
   }

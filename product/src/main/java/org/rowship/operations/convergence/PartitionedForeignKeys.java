@@ -10,8 +10,9 @@ import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.ForeignKeyDefinition;
 
 /**
- * One office's foreign keys from partitioned replicated tables to replicated tables. They are not
- * marked {@code NOT VALID}, so the restore of a dump omits one that has an orphan.
+ * One office's foreign keys from partitioned replicated tables to replicated tables. Before
+ * PostgreSQL 18, they are not marked {@code NOT VALID}, so the restore of a dump omits one that has
+ * an orphan.
  */
 public record PartitionedForeignKeys(int migrationId, List<ForeignKeyDefinition> keys) {
   /** One statement reads the migration and its keys in the same MVCC snapshot. */
