@@ -16,6 +16,7 @@ BEGIN
   SELECT n.origin, n.counter, n.version + 1, clock_timestamp(), n.token_epoch, n.token_holder, n.compact_key, ${is_bulk}
   INTO base_origin, base_counter, new_version, deleted_at, epoch, holder, deleted_key, is_bulk FROM ${rows} n LIMIT 1;
   EXIT deletes WHEN NOT FOUND;
+  ${scope_delete_guard}
   ${token_guard}
   IF NOT is_bulk THEN
     ${claim_single}

@@ -68,9 +68,7 @@ final class ClusterCreator {
     }
     List<Office> offices = new ArrayList<>();
     for (Office office : network.topology().offices()) {
-      offices.add(
-          new Office(
-              office.id(), office.name(), office.parentId(), addresses.get(office.name()), false));
+      offices.add(office.withAddress(addresses.get(office.name())));
     }
     return new NetworkConfig(network.topology().withOffices(offices), network.tables());
   }

@@ -1,10 +1,17 @@
 package org.rowship.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.rowship.core.subset.Subscription;
+import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 
@@ -14,7 +21,7 @@ public final class TableDigests {
   private static final String DIGEST_QUERY =
       """
       SELECT count(*) || ' rows, hash ' || coalesce(sum(hashtextextended(r::text, 0)), 0)
-      FROM (SELECT %s FROM %s) r
+      FROM (SELECT %s FROM %s WHERE %s) r
       """;
 
   private static final String COLUMNS_QUERY =
@@ -34,12 +41,34 @@ public final class TableDigests {
 
   public static Map<String, String> computeDigests(String adminUrl, List<String> tables)
       throws SQLException {
+    return computeDigests(adminUrl, tables, table -> "true");
+  }
+
+  /** Returns what an office with {@code subscription} must have of the rows of {@code office}. */
+  public static Map<String, String> computeHeldDigests(
+      LocalOffice office, List<TableConfig> tables, Subscription subscription) throws SQLException {
+    Map<String, TableConfig> tablesByName = Maps.uniqueIndex(tables, TableConfig::name);
+    String values =
+        subscription.getValues().stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "));
+    return computeDigests(
+        office.getServer().getAdminUrl(),
+        List.copyOf(tablesByName.keySet()),
+        name -> {
+          List<String> columns = requireNonNull(tablesByName.get(name)).scope().getColumnNames();
+          return columns.isEmpty()
+              ? "true"
+              : "ARRAY[%s::text] && ARRAY[%s]".formatted(String.join("::text, ", columns), values);
+        });
+  }
+
+  private static Map<String, String> computeDigests(
+      String adminUrl, List<String> tables, UnaryOperator<String> conditions) throws SQLException {
     Map<String, String> digests = new TreeMap<>();
     try (Connection connection = new Database(adminUrl).connect()) {
       Sql.execute(connection, "SET search_path = public");
       for (String table : tables) {
         String columns = Sql.queryString(connection, COLUMNS_QUERY, table);
-        String query = DIGEST_QUERY.formatted(columns, table);
+        String query = DIGEST_QUERY.formatted(columns, table, conditions.apply(table));
         digests.put(table, Sql.queryString(connection, query));
       }
     }

@@ -39,8 +39,10 @@ import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ExitCleanup;
 import org.rowship.cluster.process.Parallel;
 import org.rowship.cluster.proxy.LinkConditions;
+import org.rowship.core.topology.Office;
 import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.admin.AdminClient;
+import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.config.UnreleasedFeature;
@@ -426,10 +428,24 @@ public final class TestCluster
     }
   }
 
-  /** Compares the values and stamps of the configured tables at all offices. */
+  /**
+   * Compares the values and stamps of the configured tables at all offices. A partial office must
+   * have exactly the head office's rows that it holds.
+   */
   public void assertCopiesEqual() throws IOException {
+    NetworkConfig network = cluster.getNetwork();
+    List<String> tables = network.tables().stream().map(TableConfig::name).toList();
     assertCopiesEqual(
-        getOfficeNames(), cluster.getNetwork().tables().stream().map(TableConfig::name).toList());
+        getOfficeNames().stream().filter(name -> !network.getOffice(name).isPartial()).toList(),
+        tables);
+    Parallel.forEach(
+        network.topology().offices().stream().filter(Office::isPartial).toList(),
+        office ->
+            assertThat(TableDigests.computeDigests(getOffice(office.name()), tables))
+                .as("the tables of %s, compared with the rows of its subscription", office.name())
+                .isEqualTo(
+                    TableDigests.computeHeldDigests(
+                        cluster.getHead(), network.tables(), office.subscription())));
   }
 
   public void assertCopiesEqual(List<String> offices, List<String> tables) throws IOException {

@@ -1,6 +1,8 @@
 package org.rowship.core;
 
+import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,17 +10,22 @@ import java.util.Map;
 import java.util.Random;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.ChangeKind;
+import org.rowship.core.change.RowImage;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.FilteredSample;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.WireType;
 
 /** Random values of the core types. */
 public final class Samples {
@@ -122,6 +129,29 @@ public final class Samples {
     return builder.build();
   }
 
+  /**
+   * Returns a key with an integer column for each number, and a text column for each other value.
+   */
+  public static RowKey createKey(int tableId, Object... values) {
+    byte[] image =
+        createImage(
+            Arrays.stream(values)
+                .map(
+                    value ->
+                        value instanceof Number number
+                            ? Longs.toByteArray(number.longValue())
+                            : value.toString().getBytes(StandardCharsets.UTF_8))
+                .toArray(byte[][]::new));
+    int offset = RowImage.FIRST_COLUMN_OFFSET;
+    for (Object value : values) {
+      if (value instanceof Number) {
+        RowImage.setColumnHeader(image, offset, WireType.INT8.getOid(), Long.BYTES);
+      }
+      offset = RowImage.getNextOffset(image, offset);
+    }
+    return new RowKey(tableId, image);
+  }
+
   /** Returns one message of each type. */
   public static List<Message> createMessages(Random random) {
     ChunkedPayload chunkedPayload =
@@ -134,6 +164,7 @@ public final class Samples {
             7,
             chunkedPayload,
             random.nextBoolean());
+    Subscription subscription = Subscription.of(List.of("10", "Žalec"));
     return List.of(
         new Message.Hello(ORIGIN, true, createVersionVector(random), Map.of(random.nextLong(), 3)),
         new Message.ChangedOrigins(List.of(ORIGIN, random.nextLong())),
@@ -148,6 +179,25 @@ public final class Samples {
             createVersionVector(random),
             random.nextBoolean() ? createVersionVector(random) : null),
         new Message.SegmentData(createSegment(random)),
+        new Message.Hello(ORIGIN, true, createVersionVector(random), Map.of())
+            .withSubscription(subscription),
+        new Message.ShortHello(
+            new Message.Hello(ORIGIN, true, VersionVector.EMPTY, Map.of())
+                .withSubscription(subscription),
+            VersionVector.EMPTY.getDigest()),
+        new Message.SegmentData(
+            new Segment(
+                ORIGIN,
+                CounterSet.of(7),
+                0,
+                0,
+                new byte[0],
+                null,
+                DependencyVector.EMPTY,
+                List.of(new FilteredSample(7, random.nextLong())))),
+        new Message.SnapshotStart(
+            new SnapshotHeader(
+                VersionVector.EMPTY, header.covered(), 9, 7, chunkedPayload, true, subscription)),
         new Message.SegmentData(
             new Segment(ORIGIN, createCounters(random), 5, 500, new byte[0], chunkedPayload)),
         new Message.Chunk(random.nextLong(), random.nextInt(99), createBytes(random, 50)),

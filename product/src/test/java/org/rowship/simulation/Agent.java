@@ -22,6 +22,7 @@ import org.rowship.platform.task.TaskStarter;
 import org.rowship.replication.progress.OfficeProgress;
 import org.rowship.replication.ship.LocalOffice;
 import org.rowship.replication.ship.Peers;
+import org.rowship.replication.ship.SubsetContext;
 import org.rowship.replication.snapshot.SnapshotReceiver;
 import org.rowship.replication.snapshot.SnapshotSender;
 import org.rowship.replication.snapshot.TransferContext;
@@ -34,6 +35,8 @@ import org.rowship.storage.log.SegmentLog;
 
 /** One session of an office's agent: the production classes, connected to fake storage and time. */
 final class Agent implements OfficeProgress {
+  private static final int FILTERED_CHUNK_BYTES = 16;
+
   final Server server;
   final LogWriter writer;
   final Capture capture;
@@ -117,6 +120,11 @@ final class Agent implements OfficeProgress {
             snapshotSender,
             snapshotReceiver,
             new ObservedHistoryCheck(officeId, historyGuard, marks, environment),
+            new SubsetContext(
+                getTopology().getSubscription(officeId),
+                this::getTopology,
+                () -> TableId::findScope,
+                FILTERED_CHUNK_BYTES),
             ticker);
     peers = new Peers(local, routes, link -> null, taskStarter);
 

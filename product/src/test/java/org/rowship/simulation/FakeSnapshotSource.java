@@ -12,6 +12,7 @@ import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.snapshot.SnapshotSource;
@@ -22,16 +23,23 @@ import org.rowship.storage.log.LogAppender;
 record FakeSnapshotSource(Server server, FakeLogStorage storage, FakeHistoryStore historyStore)
     implements SnapshotSource, SnapshotSource.Session {
   @Override
-  public SnapshotHeader buildSnapshot(VersionVector since, Consumer<SnapshotHeader> listener) {
+  public SnapshotHeader buildSnapshot(
+      VersionVector since, Subscription subscription, Consumer<SnapshotHeader> listener) {
     Disk disk = server.getDisk();
     VersionVector covered =
         disk.getVisibleVersionVector().subtract(historyStore.readDoubtfulClaims().intersect(since));
-    List<Change> changes = selectChanges(since);
+    List<Change> changes = selectChanges(since, subscription);
     long payloadId = server.environment.random().nextLong();
     server.environment.history().recordSnapshot(payloadId, disk);
     SnapshotHeader header =
         new SnapshotHeader(
-            since, covered, changes.size(), 0, new ChunkedPayload(payloadId, 0, 0), false);
+            since,
+            covered,
+            changes.size(),
+            0,
+            new ChunkedPayload(payloadId, 0, 0),
+            false,
+            subscription);
     List<Message.Chunk> chunks =
         changes.isEmpty()
             ? List.of()
@@ -50,7 +58,7 @@ record FakeSnapshotSource(Server server, FakeLogStorage storage, FakeHistoryStor
    * Selects the superseded losers, and the rows that are forked or whose winner is not in {@code
    * since}.
    */
-  private List<Change> selectChanges(VersionVector since) {
+  private List<Change> selectChanges(VersionVector since, Subscription subscription) {
     List<Change> changes = new ArrayList<>();
     for (Row row : server.getDisk().rows.values()) {
       RowKey key = row.winner().key();
@@ -66,6 +74,7 @@ record FakeSnapshotSource(Server server, FakeLogStorage storage, FakeHistoryStor
       row.supersededIds()
           .forEach(id -> changes.add(createReference(SnapshotRole.SUPERSEDED_LOSER, key, id, 1)));
     }
+    changes.removeIf(change -> !subscription.holdsKey(change.key(), TableId.findScope(change)));
     return changes;
   }
 
@@ -80,8 +89,8 @@ record FakeSnapshotSource(Server server, FakeLogStorage storage, FakeHistoryStor
   }
 
   @Override
-  public long estimateSnapshotRowCount(VersionVector since) {
-    return selectChanges(since).size();
+  public long estimateSnapshotRowCount(VersionVector since, Subscription subscription) {
+    return selectChanges(since, subscription).size();
   }
 
   @Override

@@ -1,8 +1,11 @@
 package org.rowship.simulation;
 
 import com.google.common.primitives.Longs;
+import java.util.List;
 import org.rowship.core.Samples;
+import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.subset.Scope;
 
 /** The simulated replicated tables. Each has one schema version, whose ID is that of the table. */
 enum TableId {
@@ -21,5 +24,10 @@ enum TableId {
 
   RowKey createKey(long value) {
     return new RowKey(number, Samples.createImage(Longs.toByteArray(value)));
+  }
+
+  /** Only a shipment has a scope: the two key columns after its ID. */
+  static Scope findScope(Change change) {
+    return change.key().tableId() == SHIPMENT.number ? new Scope(List.of(1, 2)) : Scope.SHARED;
   }
 }

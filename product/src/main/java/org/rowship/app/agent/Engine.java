@@ -18,6 +18,7 @@ import org.rowship.coordination.recovery.PromotionGuard;
 import org.rowship.coordination.recovery.RpcSampleClient;
 import org.rowship.core.route.Route;
 import org.rowship.core.route.RouteStatus;
+import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Promotions;
@@ -47,6 +48,7 @@ import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.LocalOffice;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.replication.ship.Peers;
+import org.rowship.replication.ship.SubsetContext;
 import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.LogFlusher;
@@ -98,6 +100,11 @@ final class Engine implements Replication {
             snapshots.sender,
             snapshots.receiver,
             promotionGuard,
+            new SubsetContext(
+                office.subscription,
+                office.topology,
+                office.catalogs::get,
+                ChunkedPayload.CHUNK_BYTES),
             Ticker.systemTicker());
     peers = new Peers(local, office.routes, this::startLateEditSession, tasks);
 

@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.recovery.LocationGuard;
 import org.rowship.core.route.RouteTable;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ActiveSettings;
@@ -16,6 +17,7 @@ import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.SubsetStore;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.CommitTimer;
 import org.rowship.storage.log.LogFlusher;
@@ -54,6 +56,7 @@ final class OfficeContext {
   final MembershipState topology;
   final RouteTable routes;
   final CatalogCache catalogs;
+  final Subscription subscription;
   final Marks marks;
   final AppliedVersionVector applied;
   final SegmentLog log;
@@ -80,6 +83,7 @@ final class OfficeContext {
     ShadowCleaner.completeRestoredExchange(claimConnection);
     ActiveSettings.recordSettings(database, claimConnection);
     catalogs = new CatalogCache(claimConnection);
+    subscription = SubsetStore.readLocalSubscription(claimConnection);
     marks = new Marks(claimConnection);
     applied =
         new AppliedVersionVector(

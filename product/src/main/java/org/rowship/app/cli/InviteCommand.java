@@ -13,12 +13,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.enrolment.Invitation;
 import org.rowship.coordination.enrolment.InvitationRequest;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.task.Deadline;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,6 +64,14 @@ final class InviteCommand extends ReportCommand {
   private @Nullable String address;
 
   @Option(
+      names = "--subscription",
+      paramLabel = "VALUE",
+      split = ",",
+      hidden = true,
+      description = "The scope values whose rows a new office holds. Default: all rows.")
+  private @Nullable List<String> subscriptionValues;
+
+  @Option(
       names = "--expires-in",
       paramLabel = "DURATION",
       defaultValue = "24h",
@@ -82,7 +92,8 @@ final class InviteCommand extends ReportCommand {
   public Integer call() throws IOException, InterruptedException {
     if (configFile != null
         && outputFile != null
-        && Stream.of(officeName, id, parentName, address).allMatch(Objects::isNull)) {
+        && Stream.of(officeName, id, parentName, address, subscriptionValues)
+            .allMatch(Objects::isNull)) {
       inviteNetwork(NetworkConfig.read(configFile).topology(), outputFile);
     } else if (configFile == null && officeName != null) {
       inviteOffice(officeName);
@@ -106,7 +117,12 @@ final class InviteCommand extends ReportCommand {
               requestInvitation(
                   agent,
                   new InvitationRequest(
-                      child.name(), child.id(), parent.name(), child.address(), lifetime));
+                      child.name(),
+                      child.id(),
+                      parent.name(),
+                      child.address(),
+                      lifetime,
+                      child.subscription()));
           PrivateFiles.writeText(
               directory.resolve(child.name() + ".invitation"), invitation.formatText() + "\n");
           reports.add(new Report(child.name(), invitation.expiresAt(), null));
@@ -125,7 +141,7 @@ final class InviteCommand extends ReportCommand {
     Invitation invitation =
         requestInvitation(
             new AdminClient(office.open()),
-            new InvitationRequest(name, id, parentName, address, lifetime));
+            new InvitationRequest(name, id, parentName, address, lifetime, parseSubscription()));
     String text = invitation.formatText();
     if (outputFile == null) {
       json.print(new Report(name, invitation.expiresAt(), text), () -> text);
@@ -137,6 +153,18 @@ final class InviteCommand extends ReportCommand {
               "Invited %s until %s. At that office, run: rowship join --invitation %s"
                   .formatted(name, invitation.expiresAt(), outputFile));
     }
+  }
+
+  private @Nullable Subscription parseSubscription() {
+    if (subscriptionValues == null) {
+      return null;
+    }
+    UnreleasedFeature.SUBSETS.checkOption("--subscription");
+    if (subscriptionValues.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--subscription has no value; list values like 10,11, or omit it for a full office");
+    }
+    return Subscription.of(subscriptionValues);
   }
 
   /** Waits for an agent that has just been started. */

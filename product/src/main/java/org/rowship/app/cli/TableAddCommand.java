@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.migration.SchemaChange;
+import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,15 +38,39 @@ final class TableAddCommand implements Callable<Integer> {
       description = "Protects only the rows that meet this condition when they are inserted.")
   private @Nullable String tokenCondition;
 
+  @Option(
+      names = "--scope",
+      paramLabel = "COLUMN",
+      split = ",",
+      hidden = true,
+      description =
+          "The key columns by which offices subscribe to the rows. Default: each office holds all.")
+  private @Nullable List<String> scopeColumns;
+
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
+    ScopeConfig scope = parseScope();
     List<TableConfig> tables =
         names.stream()
-            .map(name -> new TableConfig(name, token || tokenCondition != null, tokenCondition))
+            .map(
+                name ->
+                    new TableConfig(name, token || tokenCondition != null, tokenCondition, scope))
             .toList();
     if (!migration.checkAddedTables(tables, fixScript)) {
       return 1;
     }
     return migration.issueMigration(SchemaChange.ofAddition(tables), false);
+  }
+
+  private ScopeConfig parseScope() {
+    if (scopeColumns == null) {
+      return ScopeConfig.NONE;
+    }
+    UnreleasedFeature.SUBSETS.checkOption("--scope");
+    if (scopeColumns.isEmpty() || scopeColumns.contains("")) {
+      throw new IllegalArgumentException(
+          "--scope has an empty name; list columns like from_site,to_site, or omit it for a shared table");
+    }
+    return ScopeConfig.of(scopeColumns);
   }
 }

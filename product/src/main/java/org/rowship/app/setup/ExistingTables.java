@@ -31,10 +31,11 @@ final class ExistingTables {
     for (TableConfig table : tables) {
       Sql.update(
           connection,
-          "INSERT INTO rowship.initial_table VALUES (?, ?, ?)",
+          "INSERT INTO rowship.initial_table VALUES (?, ?, ?, ?)",
           table.name(),
           table.token(),
-          table.tokenCondition());
+          table.tokenCondition(),
+          table.scope().getColumnNames().toArray(String[]::new));
     }
   }
 

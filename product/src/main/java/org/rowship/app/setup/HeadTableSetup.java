@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.rowship.coordination.membership.FallbackTable;
+import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
@@ -35,6 +36,7 @@ public record HeadTableSetup(NetworkConfig network) implements Installer.TableSe
           office.name(),
           office.parentId(),
           office.address());
+      OfficeTable.insertSubscription(connection, office);
     }
     FallbackTable.storeInitialRows(connection, network.topology());
     VersionVectorStore.APPLIED.append(connection, VersionVector.of(seed));

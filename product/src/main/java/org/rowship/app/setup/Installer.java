@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.FormatVersion;
@@ -22,6 +23,7 @@ import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.IncompatibilityReport;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaScripts;
+import org.rowship.storage.catalog.SubsetStore;
 import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.store.OutboxStore;
 
@@ -105,12 +107,17 @@ public record Installer(
     return messages;
   }
 
+  /** Installs a full office. */
+  public Database install(TableSetup setup) throws SQLException {
+    return install(setup, Subscription.NONE);
+  }
+
   /**
    * Returns the agent's login. The slot must be newer than the publication and older than the first
    * captured change, and cannot be created in a transaction that has written. So there are three
    * transactions.
    */
-  public Database install(TableSetup setup) throws SQLException {
+  Database install(TableSetup setup, Subscription subscription) throws SQLException {
     try (Connection connection = database.connect()) {
       createSchema(connection);
       connection.setAutoCommit(true);
@@ -120,6 +127,7 @@ public record Installer(
         String slotName = ReplicationSlot.create(connection);
         connection.setAutoCommit(false);
         TableLocks.lockTables(connection, setup.listExistingTables());
+        SubsetStore.insertLocalSubscription(connection, subscription);
         enableTables(connection, setup, slotName);
         if (!storesSuperuser) {
           roles.transferOwnership(notices);

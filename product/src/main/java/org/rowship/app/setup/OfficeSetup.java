@@ -80,7 +80,8 @@ public record OfficeSetup(
       tables =
           JoinTableSetup.planSetup(connection, network.tables(), template, adoptsRows, notices);
     }
-    Database login = createInstaller().install(tables);
+    Database login =
+        createInstaller().install(tables, network.topology().getSubscription(settings.id()));
     credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
     return importRetirements(writeDirectory(login), template);
   }

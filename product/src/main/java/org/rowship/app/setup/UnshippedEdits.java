@@ -35,8 +35,8 @@ final class UnshippedEdits {
   }
 
   /**
-   * Counts the edits that no remaining office has saved or acknowledged. The office's descendants
-   * may leave with it, unless it is the head office.
+   * Counts the edits that no remaining full office has saved or acknowledged. The office's
+   * descendants may leave with it, unless it is the head office.
    */
   long countEdits() throws SQLException {
     Topology topology = OfficeTable.readTopology(connection).orElse(new Topology(List.of()));
@@ -50,7 +50,7 @@ final class UnshippedEdits {
           || (parentId != Office.NONE
               && topology.getNextHopId(officeId, office.id()) != parentId)) {
         channels.add(office.id());
-      } else {
+      } else if (!office.isPartial()) {
         shipped = shipped.union(marks.get(office.id()).versionVector());
       }
     }

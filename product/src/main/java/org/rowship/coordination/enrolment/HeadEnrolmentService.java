@@ -13,6 +13,8 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import org.rowship.coordination.membership.MembershipFiles;
+import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.Office;
@@ -25,6 +27,8 @@ import org.rowship.platform.pki.Certificates;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.replication.progress.Replication;
+import org.rowship.storage.catalog.ScopeChecks;
+import org.rowship.storage.catalog.SubsetStore;
 
 /** The head office's endpoints for inviting, enrolling and renewing. */
 final class HeadEnrolmentService {
@@ -108,6 +112,11 @@ final class HeadEnrolmentService {
                   office.id(),
                   parentName,
                   Objects.toString(office.address(), "none")));
+    } else if (request.subscription() != null
+        && !request.subscription().equals(office.subscription())) {
+      throw new IllegalArgumentException(
+          "%s has the subscription %s, which never changes; invite a new office with another ID, and retire this one"
+              .formatted(office.name(), office.subscription()));
     }
     return office;
   }
@@ -135,12 +144,23 @@ final class HeadEnrolmentService {
         request.address() == null
             ? null
             : OfficeSettings.parseAddress(request.address()).toString();
-    return new Office(id, request.officeName(), parent.id(), address, false);
+
+    return new Office(
+        id,
+        request.officeName(),
+        parent.id(),
+        address,
+        false,
+        Objects.requireNonNullElse(request.subscription(), Subscription.NONE));
   }
 
   /** The topology can lag behind the table, so the statement checks the name again. */
   private void insertOffice(Office office) throws SQLException {
     try (Connection connection = directory.getDatabase().connect()) {
+      if (office.isPartial()) {
+        ScopeChecks.checkReleases(connection, "--subscription");
+      }
+      connection.setAutoCommit(false);
       int rowCount =
           Sql.update(
               connection,
@@ -156,6 +176,8 @@ final class HeadEnrolmentService {
             "an office with ID %d or name %s has just been added"
                 .formatted(office.id(), office.name()));
       }
+      OfficeTable.insertSubscription(connection, office);
+      connection.commit();
     }
   }
 
@@ -167,6 +189,10 @@ final class HeadEnrolmentService {
         && !replication.getTopology().fallbacks().equals(Fallbacks.NONE)) {
       throw new IllegalArgumentException(
           "the network has fallbacks, which release 0.3.0 cannot store; install Rowship %s at %s, and repeat the join"
+              .formatted(FormatVersion.RELEASE, request.officeName()));
+    } else if (request.formatVersion() == null && usesSubsets()) {
+      throw new IllegalArgumentException(
+          "the network has a scope or a subscription, which release 0.3.0 would ignore; install Rowship %s at %s, and repeat the join"
               .formatted(FormatVersion.RELEASE, request.officeName()));
     }
     byte[] certificate =
@@ -183,6 +209,12 @@ final class HeadEnrolmentService {
     templates.put(redemption.serialNumber(), SchemaPart.compressTemplate(schema));
     return new Enrolment(
         certificate, offices, schema.initialTables(), getPart(redemption.serialNumber(), 0));
+  }
+
+  private boolean usesSubsets() throws SQLException {
+    try (Connection connection = directory.getDatabase().connect()) {
+      return SubsetStore.isInUse(connection);
+    }
   }
 
   private SchemaPart getPart(BigInteger serialNumber, int offset) {

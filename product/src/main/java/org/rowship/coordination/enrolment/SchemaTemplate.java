@@ -15,6 +15,7 @@ import org.rowship.core.topology.OfficeRow;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.PrivateFiles;
+import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.LocalState;
@@ -44,7 +45,7 @@ public record SchemaTemplate(
   private static final String INITIAL_DESCRIPTION_FILE = "initial-schema.json";
   private static final String MIGRATION_TABLE = "rowship.migration";
   private static final List<String> HISTORY_TABLES =
-      List.of(MIGRATION_TABLE, "rowship.earlier_shape");
+      List.of(MIGRATION_TABLE, "rowship.earlier_shape", "rowship.table_scope");
   private static final String NO_ROWS = "[]";
 
   public static SchemaTemplate read(OfficeDirectory office, boolean includesDump)
@@ -74,8 +75,13 @@ public record SchemaTemplate(
       return new SchemaTemplate(
           Sql.query(
               connection,
-              "SELECT name, token, token_condition FROM rowship.initial_table ORDER BY 1",
-              row -> new TableConfig(row.getString(1), row.getBoolean(2), row.getString(3))),
+              "SELECT name, token, token_condition, scope FROM rowship.initial_table ORDER BY 1",
+              row ->
+                  new TableConfig(
+                      row.getString(1),
+                      row.getBoolean(2),
+                      row.getString(3),
+                      ScopeConfig.of(Sql.getStrings(row, 4)))),
           tables,
           history,
           description,
@@ -110,9 +116,9 @@ public record SchemaTemplate(
     for (String table : HISTORY_TABLES) {
       Sql.update(
           connection,
-          "INSERT INTO %1$s SELECT * FROM json_populate_recordset(NULL::%1$s, ?::json)"
+          "INSERT INTO %1$s SELECT * FROM json_populate_recordset(NULL::%1$s, ?::json) ON CONFLICT DO NOTHING"
               .formatted(table),
-          history.get(table));
+          history.getOrDefault(table, NO_ROWS));
     }
   }
 

@@ -164,6 +164,10 @@ public final class LateEditSession implements LinkListener {
   }
 
   private void findLostChanges() throws InterruptedException, ExecutionException {
+    if (isPeerPartial()) {
+      stateChanges(peerLogged.subtract(peerLogged.filterOffice(link.getPeerId())));
+      return;
+    }
     VersionVector relayed = peerLogged.subtract(stated).filterOrigins(origin -> !isRetired(origin));
     VersionVector unknown = subtractLogged(relayed);
     stateChanges(relayed.subtract(unknown));
@@ -237,7 +241,16 @@ public final class LateEditSession implements LinkListener {
       throw new LinkException("a late edit arrived before the first copy of the rows");
     }
     return subtractLogged(
-        changes.filterOrigins(this::isRetired).union(changes.intersect(lostChanges)));
+        isPeerPartial()
+            ? changes.filterOffice(link.getPeerId())
+            : changes.filterOrigins(this::isRetired).union(changes.intersect(lostChanges)));
+  }
+
+  /**
+   * A partial office has only a part of the other offices' changes, so it hands over only its own.
+   */
+  private boolean isPeerPartial() {
+    return topology.get().isPartial(link.getPeerId());
   }
 
   /** Removes the changes that are logged as they are or demoted. */

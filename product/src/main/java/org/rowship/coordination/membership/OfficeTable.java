@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
@@ -27,7 +28,9 @@ public final class OfficeTable {
       "id IN (SELECT office_id FROM rowship.office_move WHERE " + IS_REFUSAL + ")";
 
   private static final String SELECT_COLUMNS =
-      "SELECT id, name, parent_id, address, retired OR " + HAS_RETIREMENT;
+      "SELECT id, name, parent_id, address, retired OR "
+          + HAS_RETIREMENT
+          + ", ARRAY(SELECT unnest(scope_values) FROM rowship.office_subscription WHERE office_id = id)";
 
   private OfficeTable() {}
 
@@ -67,14 +70,30 @@ public final class OfficeTable {
         row ->
             new OfficeRow(
                 readOffice(row),
-                row.getLong(6),
                 row.getLong(7),
-                row.getBoolean(5) && !row.getBoolean(8)));
+                row.getLong(8),
+                row.getBoolean(5) && !row.getBoolean(9)));
   }
 
   private static Office readOffice(ResultSet row) throws SQLException {
     return new Office(
-        row.getInt(1), row.getString(2), row.getInt(3), row.getString(4), row.getBoolean(5));
+        row.getInt(1),
+        row.getString(2),
+        row.getInt(3),
+        row.getString(4),
+        row.getBoolean(5),
+        Subscription.of(Sql.getStrings(row, 6)));
+  }
+
+  /** It must share a transaction with the insert of the office's own row. */
+  public static void insertSubscription(Connection connection, Office office) throws SQLException {
+    if (office.isPartial()) {
+      Sql.update(
+          connection,
+          "INSERT INTO rowship.office_subscription (office_id, scope_values) VALUES (?, ?)",
+          office.id(),
+          office.subscription().getValues().toArray(String[]::new));
+    }
   }
 
   /** A former head office gets no changes, so its rows still name it as the head office. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
@@ -22,6 +23,7 @@ import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.MigrationProgress;
+import org.rowship.storage.catalog.ScopeChecks;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
@@ -127,14 +129,14 @@ public final class MigrationIssuer {
         change.addedTables().isEmpty() && !change.script().matches("(?is).*\\bEXECUTE\\b.*");
     List<Integer> tableIds =
         namesItsTables ? AlteredTables.predictIds(connection, change.script()) : null;
-    List<String> earlierObstacles = IncompatibilityFinder.findColumnObstacles(connection, tableIds);
+    List<String> earlierObstacles = findObstacles(connection, tableIds);
+    ScopeChecks.checkAddedTables(connection, change.addedTables());
     MigrationTransaction.Effect effect =
         transaction.issueChange(change, version, id, options.allowsConstraints());
     for (Table table : transaction.finishChange()) {
       TableInstaller.checkValidated(connection, table.name());
     }
-    List<String> obstacles =
-        new ArrayList<>(IncompatibilityFinder.findColumnObstacles(connection, tableIds));
+    List<String> obstacles = findObstacles(connection, tableIds);
     // Counts are compared, because a rename changes the message of an earlier obstacle.
     if (obstacles.size() > earlierObstacles.size()) {
       obstacles.removeAll(earlierObstacles);
@@ -171,6 +173,14 @@ public final class MigrationIssuer {
       connection.commit();
     }
     return new Report(version, change.description(), !options.isDryRun(), warnings);
+  }
+
+  private static List<String> findObstacles(Connection connection, @Nullable List<Integer> tableIds)
+      throws SQLException {
+    List<String> obstacles =
+        new ArrayList<>(IncompatibilityFinder.findColumnObstacles(connection, tableIds));
+    obstacles.addAll(ScopeChecks.findObstacles(connection, List.of()));
+    return obstacles;
   }
 
   private void checkHeadOffice(Connection connection) throws SQLException {

@@ -7,7 +7,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
@@ -34,14 +38,16 @@ final class HistorySamples {
       return null;
     }
     Sample sample =
-        readFirstBlock(log.getStore(), segment).stream()
-            .max(Comparator.comparing(Change::id))
-            .map(change -> new Sample(change.id(), change.stamp().editedAtMicros()))
-            .orElseGet(
-                () ->
-                    new Sample(
-                        new ChangeId(segment.origin(), segment.counters().getMax()),
-                        Sample.CLOSED_GAP));
+        segment.isFiltered()
+            ? listFilteredSamples(segment).get(0)
+            : readFirstBlock(log.getStore(), segment).stream()
+                .max(Comparator.comparing(Change::id))
+                .map(change -> new Sample(change.id(), change.stamp().editedAtMicros()))
+                .orElseGet(
+                    () ->
+                        new Sample(
+                            new ChangeId(segment.origin(), segment.counters().getMax()),
+                            Sample.CLOSED_GAP));
     return log.getLogStart().contains(sample.id()) && !segment.isCoveredBy(log.getLogStart())
         ? null
         : sample;
@@ -59,10 +65,50 @@ final class HistorySamples {
     for (CounterSet counters : List.of(singleCounters, shared.subtract(singleCounters))) {
       if (!counters.isEmpty()) {
         ChangeId id = new ChangeId(segment.origin(), counters.getMax());
-        samples.add(new Sample(id, findEditTime(store, segment, id)));
+        if (segment.isFiltered()) {
+          findFilteredSample(store, segment, counters).ifPresent(samples::add);
+        } else {
+          samples.add(new Sample(id, findEditTime(store, segment, id)));
+        }
       }
     }
     return samples;
+  }
+
+  /**
+   * Returns the last change among {@code counters}. A filtered segment proves no counter to be a
+   * gap.
+   */
+  private static Optional<Sample> findFilteredSample(
+      SegmentStore store, Segment segment, CounterSet counters) throws SQLException {
+    NavigableMap<Long, Sample> samplesByCounter = new TreeMap<>();
+    listFilteredSamples(segment).stream()
+        .filter(sample -> counters.contains(sample.id().counter()))
+        .forEach(sample -> samplesByCounter.put(sample.id().counter(), sample));
+    if (!samplesByCounter.containsKey(counters.getMax())) {
+      ChunkReader.forEachBlock(
+          store,
+          segment,
+          block ->
+              block.stream()
+                  .filter(change -> counters.contains(change.id().counter()))
+                  .max(Comparator.comparing(Change::id))
+                  .ifPresent(
+                      change ->
+                          samplesByCounter.put(
+                              change.id().counter(),
+                              new Sample(change.id(), change.stamp().editedAtMicros()))));
+    }
+    return Optional.ofNullable(samplesByCounter.lastEntry()).map(Map.Entry::getValue);
+  }
+
+  private static List<Sample> listFilteredSamples(Segment segment) {
+    return segment.filteredSamples().stream()
+        .map(
+            sample ->
+                new Sample(
+                    new ChangeId(segment.origin(), sample.counter()), sample.editedAtMicros()))
+        .toList();
   }
 
   static VersionVector collectIds(Collection<Sample> samples) {

@@ -23,6 +23,8 @@ import org.rowship.core.version.VersionVector;
  * @param block the changes; empty if there are none or if they are in {@code chunkedPayload}
  * @param dependencyVector what the origin had applied; empty unless a changed table has constraints
  *     that span rows
+ * @param filteredSamples empty unless {@link SegmentFilter} has dropped changes. Only a partial
+ *     office has such a segment
  */
 public record Segment(
     long origin,
@@ -31,7 +33,11 @@ public record Segment(
     long imageBytes,
     byte[] block,
     @Nullable ChunkedPayload chunkedPayload,
-    DependencyVector dependencyVector) {
+    DependencyVector dependencyVector,
+    List<FilteredSample> filteredSamples) {
+
+  private static final int CHUNKED_FLAG = 1;
+  private static final int FILTERED_FLAG = 2;
 
   /**
    * Changes beyond one block's target size go to a chunked payload. The factor allows for large
@@ -52,12 +58,37 @@ public record Segment(
       long imageBytes,
       byte[] block,
       @Nullable ChunkedPayload chunkedPayload) {
-    this(origin, counters, rowCount, imageBytes, block, chunkedPayload, DependencyVector.EMPTY);
+    this(
+        origin,
+        counters,
+        rowCount,
+        imageBytes,
+        block,
+        chunkedPayload,
+        DependencyVector.EMPTY,
+        List.of());
   }
 
   public Segment withDependencyVector(DependencyVector newDependencyVector) {
     return new Segment(
-        origin, counters, rowCount, imageBytes, block, chunkedPayload, newDependencyVector);
+        origin,
+        counters,
+        rowCount,
+        imageBytes,
+        block,
+        chunkedPayload,
+        newDependencyVector,
+        filteredSamples);
+  }
+
+  Segment withFilteredSamples(List<FilteredSample> samples) {
+    return new Segment(
+        origin, counters, rowCount, imageBytes, block, chunkedPayload, dependencyVector, samples);
+  }
+
+  /** Returns whether a counter without a change can be that of a dropped change, and not a gap. */
+  public boolean isFiltered() {
+    return !filteredSamples.isEmpty();
   }
 
   /** Returns a segment without counters, which every reader skips. */
@@ -89,9 +120,7 @@ public record Segment(
     long origin = segments.get(0).origin;
     for (Segment segment : segments) {
       List<Change> block = segment.decodeBlock();
-      if (!counters.isEmpty()
-          && (Change.startsSegment(block)
-              || (isObserved && block.stream().anyMatch(Change::hasForeignBase)))) {
+      if (!counters.isEmpty() && startsSegment(block, isObserved)) {
         joined.add(ofChanges(origin, counters, changes).withDependencyVector(dependencyVector));
         changes.clear();
         counters = CounterSet.EMPTY;
@@ -110,10 +139,25 @@ public record Segment(
     return joined;
   }
 
+  /**
+   * Returns whether {@code changes} must not be joined to earlier ones. See {@link #concatenate}.
+   */
+  static boolean startsSegment(List<Change> changes, boolean isObserved) {
+    return Change.startsSegment(changes)
+        || (isObserved && changes.stream().anyMatch(Change::hasForeignBase));
+  }
+
   /** Returns this segment with its block stored as {@code blockPayload}. */
   public Segment withChunkedPayload(ChunkedPayload blockPayload) {
     return new Segment(
-        origin, counters, rowCount, imageBytes, new byte[0], blockPayload, dependencyVector);
+        origin,
+        counters,
+        rowCount,
+        imageBytes,
+        new byte[0],
+        blockPayload,
+        dependencyVector,
+        filteredSamples);
   }
 
   /** Returns the channel, which is the ID of the origin's office. */
@@ -173,11 +217,17 @@ public record Segment(
         .writeCounters(counters)
         .writeUnsigned(rowCount)
         .writeUnsigned(imageBytes);
-    output.writeBytes(block).writeBoolean(chunkedPayload != null);
+    output
+        .writeBytes(block)
+        .writeUnsigned(
+            (chunkedPayload == null ? 0 : CHUNKED_FLAG) | (isFiltered() ? FILTERED_FLAG : 0));
     if (chunkedPayload != null) {
       chunkedPayload.encode(output);
     }
     DependencyVectorCodec.encode(dependencyVector, output);
+    if (isFiltered()) {
+      FilteredSample.encode(filteredSamples, output);
+    }
   }
 
   /** Adds the change IDs of an encoded segment to {@code target}. They precede its block. */
@@ -186,13 +236,20 @@ public record Segment(
   }
 
   public static Segment decode(Decoder input) {
+    long origin = input.readLong("an origin", Long.MAX_VALUE);
+    CounterSet counters = input.readCounters();
+    long rowCount = input.readLong("a row count", Long.MAX_VALUE);
+    long imageBytes = input.readLong("a segment size", Long.MAX_VALUE);
+    byte[] block = input.readBytes();
+    int flags = input.readInt("a segment's flag set", CHUNKED_FLAG | FILTERED_FLAG);
     return new Segment(
-        input.readLong("an origin", Long.MAX_VALUE),
-        input.readCounters(),
-        input.readLong("a row count", Long.MAX_VALUE),
-        input.readLong("a segment size", Long.MAX_VALUE),
-        input.readBytes(),
-        input.readBoolean() ? ChunkedPayload.decode(input) : null,
-        DependencyVectorCodec.decode(input));
+        origin,
+        counters,
+        rowCount,
+        imageBytes,
+        block,
+        (flags & CHUNKED_FLAG) != 0 ? ChunkedPayload.decode(input) : null,
+        DependencyVectorCodec.decode(input),
+        (flags & FILTERED_FLAG) != 0 ? FilteredSample.decode(input) : List.of());
   }
 }

@@ -2,6 +2,7 @@ package org.rowship.core.segment;
 
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -10,6 +11,7 @@ import org.rowship.core.version.VersionVector;
  * @param since what the receiver must have applied, because the snapshot omits it
  * @param covered exactly what the sender's tables contained
  * @param isComplete false while the snapshot is being built: the counts are then those so far
+ * @param subscription that of the partial office at either end, whose keys alone it has
  */
 public record SnapshotHeader(
     VersionVector since,
@@ -17,7 +19,23 @@ public record SnapshotHeader(
     long estimatedRowCount,
     long rowCount,
     ChunkedPayload chunkedPayload,
-    boolean isComplete) {
+    boolean isComplete,
+    Subscription subscription) {
+  private static final int COMPLETE_FLAG = 1;
+  private static final int PARTIAL_FLAG = 2;
+
+  /** Describes a snapshot between full offices. */
+  public SnapshotHeader(
+      VersionVector since,
+      VersionVector covered,
+      long estimatedRowCount,
+      long rowCount,
+      ChunkedPayload chunkedPayload,
+      boolean isComplete) {
+    this(
+        since, covered, estimatedRowCount, rowCount, chunkedPayload, isComplete, Subscription.NONE);
+  }
+
   /** Returns the final row count, or an estimate of it. */
   public long getExpectedRowCount() {
     return isComplete ? rowCount : Math.max(estimatedRowCount, rowCount + 1);
@@ -43,7 +61,7 @@ public record SnapshotHeader(
   public SnapshotHeader withContent(
       long newRowCount, ChunkedPayload newPayload, boolean isNowComplete) {
     return new SnapshotHeader(
-        since, covered, estimatedRowCount, newRowCount, newPayload, isNowComplete);
+        since, covered, estimatedRowCount, newRowCount, newPayload, isNowComplete, subscription);
   }
 
   public SnapshotHeader withSharedFields(SnapshotHeader first) {
@@ -55,7 +73,9 @@ public record SnapshotHeader(
     // Format 1 has the weight and the block of a row sample here, which is now always empty.
     output.writeUnsigned(0).writeBytes(new byte[0]);
     chunkedPayload.encode(output.writeUnsigned(rowCount));
-    return output.writeBoolean(isComplete);
+    output.writeUnsigned(
+        (isComplete ? COMPLETE_FLAG : 0) | (subscription.isPartial() ? PARTIAL_FLAG : 0));
+    return subscription.isPartial() ? subscription.encode(output) : output;
   }
 
   public static SnapshotHeader decode(Decoder input) {
@@ -64,12 +84,16 @@ public record SnapshotHeader(
     long estimatedRowCount = input.readLong("an estimated row count", Long.MAX_VALUE);
     input.readUnsigned();
     input.readBytes();
+    long rowCount = input.readLong("a row count", Long.MAX_VALUE);
+    ChunkedPayload payload = ChunkedPayload.decode(input);
+    int flags = input.readInt("a snapshot's flag set", COMPLETE_FLAG | PARTIAL_FLAG);
     return new SnapshotHeader(
         since,
         covered,
         estimatedRowCount,
-        input.readLong("a row count", Long.MAX_VALUE),
-        ChunkedPayload.decode(input),
-        input.readBoolean());
+        rowCount,
+        payload,
+        (flags & COMPLETE_FLAG) != 0,
+        (flags & PARTIAL_FLAG) != 0 ? Subscription.decode(input) : Subscription.NONE);
   }
 }

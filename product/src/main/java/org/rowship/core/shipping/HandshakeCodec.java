@@ -14,6 +14,7 @@ import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.shipping.Message.ChangedOrigins;
 import org.rowship.core.shipping.Message.Hello;
 import org.rowship.core.shipping.Message.ShortHello;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
@@ -28,24 +29,37 @@ final class HandshakeCodec {
 
   static void encode(Message.HandshakeMessage message, Encoder output) {
     if (message instanceof Hello hello) {
-      encodeHello(hello, output.writeUnsigned(HELLO));
+      encodeHello(
+          hello,
+          hello.subscription().isPartial()
+              ? hello.subscription().encode(output.writeUnsigned(MessageTypes.PARTIAL_HELLO))
+              : output.writeUnsigned(HELLO));
     } else if (message instanceof ChangedOrigins changed) {
       output.writeUnsigned(CHANGED_ORIGINS).writeUnsigned(Message.PROTOCOL_VERSION);
       output.writeUnsigned(changed.origins().size());
       changed.origins().forEach(output::writeUnsigned);
     } else if (message instanceof ShortHello shortHello) {
-      encodeHello(shortHello.hello(), output.writeUnsigned(SHORT_HELLO));
+      Subscription subscription = shortHello.hello().subscription();
+      encodeHello(
+          shortHello.hello(),
+          subscription.isPartial()
+              ? subscription.encode(output.writeUnsigned(MessageTypes.PARTIAL_SHORT_HELLO))
+              : output.writeUnsigned(SHORT_HELLO));
       output.writeUnsigned(shortHello.omitted().high()).writeUnsigned(shortHello.omitted().low());
     }
   }
 
   static Message.HandshakeMessage decode(int type, Decoder input) {
+    Subscription subscription =
+        type == MessageTypes.PARTIAL_HELLO || type == MessageTypes.PARTIAL_SHORT_HELLO
+            ? Subscription.decode(input)
+            : Subscription.NONE;
     return switch (type) {
-      case HELLO -> decodeHello(input);
+      case HELLO, MessageTypes.PARTIAL_HELLO -> decodeHello(input).withSubscription(subscription);
       case CHANGED_ORIGINS -> decodeChangedOrigins(input);
-      case SHORT_HELLO ->
+      case SHORT_HELLO, MessageTypes.PARTIAL_SHORT_HELLO ->
           new ShortHello(
-              decodeHello(input),
+              decodeHello(input).withSubscription(subscription),
               new VersionVector.Digest(input.readUnsigned(), input.readUnsigned()));
       default -> throw new MalformedDataException("unknown message type " + type);
     };

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 
@@ -34,8 +35,19 @@ public sealed interface Message {
       VersionVector logged,
       Map<Long, Integer> chunkCounts,
       History history,
-      int formatVersion)
+      int formatVersion,
+      Subscription subscription)
       implements HandshakeMessage {
+    public Hello(
+        long origin,
+        boolean hasRows,
+        VersionVector logged,
+        Map<Long, Integer> chunkCounts,
+        History history,
+        int formatVersion) {
+      this(origin, hasRows, logged, chunkCounts, history, formatVersion, Subscription.NONE);
+    }
+
     public Hello(
         long origin,
         boolean hasRows,
@@ -57,7 +69,13 @@ public sealed interface Message {
     }
 
     Hello withLogged(VersionVector newLogged) {
-      return new Hello(origin, hasRows, newLogged, chunkCounts, history, formatVersion);
+      return new Hello(
+          origin, hasRows, newLogged, chunkCounts, history, formatVersion, subscription);
+    }
+
+    public Hello withSubscription(Subscription newSubscription) {
+      return new Hello(
+          origin, hasRows, logged, chunkCounts, history, formatVersion, newSubscription);
     }
   }
 

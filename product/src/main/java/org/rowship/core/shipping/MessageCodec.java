@@ -89,7 +89,12 @@ public final class MessageCodec {
   private static Message decode(Decoder input) {
     int type = input.readInt("a message type", Integer.MAX_VALUE);
     return switch (type) {
-      case HELLO, CHANGED_ORIGINS, SHORT_HELLO -> HandshakeCodec.decode(type, input);
+      case HELLO,
+          CHANGED_ORIGINS,
+          SHORT_HELLO,
+          MessageTypes.PARTIAL_HELLO,
+          MessageTypes.PARTIAL_SHORT_HELLO ->
+          HandshakeCodec.decode(type, input);
       case ACKNOWLEDGEMENT ->
           new Acknowledgement(
               input.readLong("a frame count", Long.MAX_VALUE),

@@ -20,5 +20,10 @@ final class MessageTypes {
   static final int SNAPSHOT_GROWTH = 12;
   static final int SNAPSHOT_PREFERENCE = 13;
 
+  /** Each of these is a subscription, followed by the fields of the message without the prefix. */
+  static final int PARTIAL_HELLO = 20;
+
+  static final int PARTIAL_SHORT_HELLO = 21;
+
   private MessageTypes() {}
 }

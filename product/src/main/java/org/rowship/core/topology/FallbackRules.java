@@ -49,7 +49,10 @@ public final class FallbackRules {
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if a fallback or a standby cannot be dialed. */
+  /**
+   * Throws {@link IllegalArgumentException} if a fallback or a standby is partial or cannot be
+   * dialed.
+   */
   public static void checkAddresses(Topology topology, FallbackRow row) {
     Stream.concat(
             row.fallbackIds().stream(), row.isStandby() ? Stream.of(row.officeId()) : Stream.of())
@@ -59,13 +62,20 @@ public final class FallbackRules {
             id -> {
               throw new IllegalArgumentException(
                   topology.getName(id)
-                      + " cannot be a fallback or a standby, because it has no address to dial");
+                      + " cannot be a fallback or a standby, because it has "
+                      + (topology.isPartial(id)
+                          ? "a subscription; name an office without one"
+                          : "no address to dial"));
             });
   }
 
-  /** Throws {@link IllegalArgumentException} if {@code parent} is a standby. */
+  /** Throws {@link IllegalArgumentException} if {@code parent} is partial or a standby. */
   public static void checkParent(Topology topology, Office parent) {
-    if (topology.isStandby(parent.id())) {
+    if (parent.isPartial()) {
+      throw new IllegalArgumentException(
+          parent.name()
+              + " has a subscription, so it lacks rows that a child needs; choose a parent without one");
+    } else if (topology.isStandby(parent.id())) {
       throw new IllegalArgumentException(
           "%s is a standby and cannot have children; first run 'rowship office fallback %1$s --no-standby'"
               .formatted(parent.name()));

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.subset.Subscription;
 
 /**
  * The tree of offices, including retired ones, and their fallbacks. An office's candidates are the
@@ -56,6 +57,16 @@ public record Topology(List<Office> offices, Fallbacks fallbacks) {
         .filter(office -> office.parentId() == Office.NONE)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns {@link Subscription#NONE} for a full or unknown office. */
+  public Subscription getSubscription(int officeId) {
+    Office office = findOffice(officeId);
+    return office == null ? Subscription.NONE : office.subscription();
+  }
+
+  public boolean isPartial(int officeId) {
+    return getSubscription(officeId).isPartial();
   }
 
   public int getParentId(int officeId) {
@@ -151,7 +162,7 @@ public record Topology(List<Office> offices, Fallbacks fallbacks) {
   /** Returns whether {@code officeId} can be a fallback or a standby. */
   public boolean canBeFallback(int officeId) {
     Office office = findOffice(officeId);
-    return office != null && !office.retired() && office.address() != null;
+    return office != null && !office.retired() && office.address() != null && !office.isPartial();
   }
 
   /** Returns the neighbor of {@code fromId} on the path to {@code toId}, or {@link Office#NONE}. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.version.FormatVersion;
@@ -123,7 +124,8 @@ public final class ComparisonProtocol {
 
   public record Network(List<Office> offices) {}
 
-  public record TableVersion(int id, String name, @JsonProperty("shape_id") int schemaVersionId) {
+  public record TableVersion(
+      int id, String name, @JsonProperty("shape_id") int schemaVersionId, boolean scoped) {
     public boolean belongsToRowship() {
       return name.startsWith("rowship.");
     }
@@ -172,7 +174,9 @@ public final class ComparisonProtocol {
 
   /**
    * A null {@code range} is the whole table. Release 0.3.0 expects {@code detailed} and {@code
-   * keepsNestedXml}, which are false only if the comparison includes an older office.
+   * keepsNestedXml}, which are false only if the comparison includes an older office. With a {@code
+   * subscription}, a full office omits the keys outside it, and no office states whether a row is
+   * evicted.
    */
   record Scan(
       Target target,
@@ -180,7 +184,8 @@ public final class ComparisonProtocol {
       VersionVector inTransit,
       @Nullable KeyRange range,
       boolean detailed,
-      boolean keepsNestedXml)
+      boolean keepsNestedXml,
+      @Nullable Subscription subscription)
       implements Request {}
 
   record ScanResult(long rowCount, List<String> keysInTransit, long elapsedMillis) {}

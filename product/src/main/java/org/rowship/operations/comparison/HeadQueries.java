@@ -13,13 +13,17 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.KeyProbe;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.ScopeSql;
 import org.rowship.storage.catalog.StampColumns;
+import org.rowship.storage.catalog.SubsetStore;
+import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TextFormGuard;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
@@ -57,12 +61,28 @@ final class HeadQueries {
   /** SQL for a row's {@link HeadDigest.Detail#visibleHash}, or null if digests have no details. */
   private final @Nullable String visibleHash;
 
+  /**
+   * The hash that a row has in a comparison with a partial office, whether or not it is evicted.
+   */
+  private static final String CONSTANT_VISIBLE_HASH = "1";
+
+  private final Table table;
+
+  /**
+   * A partial office has {@link Subscription#NONE} here, so that a row outside its own is a
+   * difference.
+   */
+  private final Subscription subscription;
+
   private HeadQueries(
-      SchemaVersion schemaVersion,
+      Table table,
+      Subscription subscription,
       VersionVector inTransit,
       @Nullable KeyRange range,
       @Nullable String visibleHash) {
-    this.schemaVersion = schemaVersion;
+    this.table = table;
+    this.subscription = subscription;
+    schemaVersion = table.schemaVersion();
     this.inTransit = inTransit;
     this.range = range;
 
@@ -70,12 +90,21 @@ final class HeadQueries {
   }
 
   static HeadQueries createForScan(
-      Connection connection, SchemaVersion table, ComparisonProtocol.Scan scan)
-      throws SQLException {
+      Connection connection, Table scanned, ComparisonProtocol.Scan scan) throws SQLException {
     if (!scan.keepsNestedXml()) {
       throw new IllegalArgumentException(
           FormatVersion.describeUnsupportedPeer("an office in this comparison"));
+    } else if (scan.subscription() != null) {
+      // Each office evicts among the rows that it holds.
+      boolean isPartial = SubsetStore.readLocalSubscription(connection).isPartial();
+      return new HeadQueries(
+          scanned,
+          isPartial ? Subscription.NONE : scan.subscription(),
+          scan.inTransit(),
+          scan.range(),
+          CONSTANT_VISIBLE_HASH);
     }
+    SchemaVersion table = scanned.schemaVersion();
     String columns =
         String.join("", Sql.queryStrings(connection, GENERATED_COLUMNS, table.tableName()));
     String visibleHash =
@@ -86,20 +115,25 @@ final class HeadQueries {
     if (!conditions.isEmpty()) {
       visibleHash += " # CASE WHEN " + String.join(" OR ", conditions) + " THEN 2 ELSE 0 END";
     }
-    return new HeadQueries(table, scan.inTransit(), scan.range(), visibleHash);
+    return new HeadQueries(scanned, Subscription.NONE, scan.inTransit(), scan.range(), visibleHash);
   }
 
   HeadQueries withoutRange() {
-    return new HeadQueries(schemaVersion, inTransit, null, visibleHash);
+    return new HeadQueries(table, subscription, inTransit, null, visibleHash);
   }
 
   /** Returns queries with the same hashes that cover the whole table, without details. */
   HeadQueries withoutScan() {
-    return new HeadQueries(schemaVersion, VersionVector.EMPTY, null, null);
+    return new HeadQueries(table, Subscription.NONE, VersionVector.EMPTY, null, null);
   }
 
   SchemaVersion getSchemaVersion() {
     return schemaVersion;
+  }
+
+  /** Returns whether {@code key} is among the compared keys. */
+  boolean isCompared(RowKey key) {
+    return subscription.holdsKey(key, table.scope());
   }
 
   /** Returns SQL for {@link HeadDigest#computeSummand}. */
@@ -137,12 +171,14 @@ final class HeadQueries {
    * without.
    */
   private String getRelation(String rowCondition, String sideCondition, String tombstoneCondition) {
+    String isComparedKey = " AND " + ScopeSql.getKeyCondition(table, subscription, "t.key");
+    String sideDetails = visibleHash == null ? "NULL::int8, true" : "0::int8, true";
     return """
         (SELECT %1$s AS key, t._origin AS origin, t._origin_counter AS counter, t._version AS version, t._edited_at AS edited_at,
           t._token_epoch::int8 AS token_epoch, t._token_holder::int4 AS token_holder, %2$s AS row_values, 'ROW'::text AS role,
           (%12$s)::int8 AS visible_hash, t._counter <> %13$s AS is_captured
         FROM %3$s t WHERE %4$s
-        UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END, %14$s
+        UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END, %17$s
           FROM %10$s t LEFT JOIN rowship.violation e ON %8$s WHERE %11$s
         UNION ALL SELECT t.key, %6$s, t.row_values, 'LOSER', %14$s FROM rowship.conflict_entry t WHERE %5$s AND t.is_head AND %15$s
           AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id AND (%9$s) IS NOT TRUE)
@@ -156,8 +192,12 @@ final class HeadQueries {
             schemaVersion.getKeyImage("t"),
             schemaVersion.getValuesImage("t"),
             schemaVersion.tableName(),
-            rowCondition + " AND " + isInRange(KeyRange.Index.ROWS),
-            "t.table_id = " + schemaVersion.tableId() + " AND " + sideCondition,
+            rowCondition
+                + " AND "
+                + ScopeSql.getRowCondition(table, subscription, "t")
+                + " AND "
+                + isInRange(KeyRange.Index.ROWS),
+            "t.table_id = " + schemaVersion.tableId() + " AND " + sideCondition + isComparedKey,
             ChangeRelation.STAMP,
             "t." + ChangeRelation.STAMP.replace(", ", ", t."),
             StoredChanges.IS_EVICTION,
@@ -165,12 +205,15 @@ final class HeadQueries {
                 + " OR "
                 + isInTransit("t.origin", "t.counter"),
             new TombstoneTable(schemaVersion).getSubquery(),
-            tombstoneCondition + " AND " + isInRange(KeyRange.Index.TOMBSTONES),
+            tombstoneCondition + isComparedKey + " AND " + isInRange(KeyRange.Index.TOMBSTONES),
             visibleHash == null ? "NULL" : visibleHash,
             StampColumns.UNSET_COUNTER,
-            visibleHash == null ? "NULL::int8, true" : "0::int8, true",
+            sideDetails,
             isInRange(KeyRange.Index.LOSERS),
-            range == null);
+            range == null,
+            CONSTANT_VISIBLE_HASH.equals(visibleHash)
+                ? "num_nonnulls(e.key)::int8, true"
+                : sideDetails);
   }
 
   /** Looks {@code keys} up by index, and passes {@link #DIGEST_COLUMNS} to {@code consumer}. */

@@ -155,7 +155,13 @@ final class OfficeSnapshot {
     return new Snapshot(
         versionVector,
         catalog.getTables().stream()
-            .map(table -> new TableVersion(table.id(), table.name(), table.schemaVersion().id()))
+            .map(
+                table ->
+                    new TableVersion(
+                        table.id(),
+                        table.name(),
+                        table.schemaVersion().id(),
+                        !table.scope().isShared()))
             .toList(),
         new ComparisonProtocol.Extension(
             checked.containsAll(versionVector),
@@ -178,9 +184,7 @@ final class OfficeSnapshot {
 
   ScanResult scanTable(ComparisonProtocol.Scan scan) throws SQLException {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    queries =
-        HeadQueries.createForScan(
-            connection, catalog.getTable(scan.tableId()).schemaVersion(), scan);
+    queries = HeadQueries.createForScan(connection, catalog.getTable(scan.tableId()), scan);
     hasCursor = false;
     Arrays.fill(hashes, 0);
     Arrays.fill(counts, 0);

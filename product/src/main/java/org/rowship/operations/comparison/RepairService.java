@@ -49,7 +49,10 @@ final class RepairService {
             .readFirstGroup(
                 RowPartitioner.partitionKeys(keys, RepairJob.measureLosers(connection, table, keys))
                     .get(0));
-    List<Change> heads = RepairJob.readHeads(connection, group);
+    List<Change> heads =
+        RepairJob.readHeads(connection, group).stream()
+            .filter(head -> snapshot.getQueries().isCompared(head.key()))
+            .toList();
     byte[] block = heads.isEmpty() ? new byte[0] : BlockCodec.encode(heads);
     int end = Math.min(block.length, request.offset() + SLICE_BYTES);
     return new HeadSlice(

@@ -14,10 +14,15 @@ import org.rowship.core.verify.RowCopy;
 /**
  * The copies of one key.
  *
- * @param variants offices with equal heads, the largest group first
+ * @param variants offices with equal heads, the group with the most full offices first
  */
 public record RowDifference(String key, Map<Office, RowCopy> copies, List<Variant> variants) {
-  public record Variant(RowCopy copy, List<Office> offices) {}
+  public record Variant(RowCopy copy, List<Office> offices) {
+    /** Only full offices vote. */
+    long countVotes() {
+      return offices.stream().filter(office -> !office.isPartial()).count();
+    }
+  }
 
   public static RowDifference compareCopies(String key, Map<Office, RowCopy> copies) {
     Map<List<HeadDigest>, Variant> variants = new LinkedHashMap<>();
@@ -36,15 +41,15 @@ public record RowDifference(String key, Map<Office, RowCopy> copies, List<Varian
                         && variant.offices().stream()
                             .map(copies::get)
                             .anyMatch(copy -> copies.values().stream().anyMatch(copy::differsFrom)))
-            .sorted(Comparator.comparingInt(variant -> -variant.offices().size()))
+            .sorted(Comparator.comparingLong(variant -> -variant.countVotes()))
             .toList();
     return new RowDifference(key, copies, differing);
   }
 
-  /** Returns an office of the largest variant, or null if two variants are the largest. */
+  /** Returns an office of the variant with the most full offices, or null if two have the most. */
   public @Nullable Office findMajority() {
-    List<Office> largest = variants.get(0).offices();
-    return largest.size() > variants.get(1).offices().size() ? largest.get(0) : null;
+    Variant largest = variants.get(0);
+    return largest.countVotes() > variants.get(1).countVotes() ? largest.offices().get(0) : null;
   }
 
   public List<Copy> describeCopies() {

@@ -3,6 +3,7 @@ package org.rowship.operations.comparison;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +21,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.version.FormatVersion;
@@ -49,6 +53,7 @@ public final class SnapshotSet implements AutoCloseable {
   private final List<Office> offices = new ArrayList<>();
   private final Set<Integer> addedIds = new HashSet<>();
   private volatile List<Office> openedOffices = List.of();
+  private Predicate<Office> isSelected = office -> true;
   private Duration budgetDelay = Duration.ZERO;
   private Map<Office, Snapshot> snapshots = Map.of();
 
@@ -167,7 +172,29 @@ public final class SnapshotSet implements AutoCloseable {
   }
 
   public List<Office> getOffices() {
-    return List.copyOf(offices);
+    return offices.stream().filter(isSelected).toList();
+  }
+
+  /**
+   * Limits {@link #getOffices} and all requests to some offices. The others keep their snapshots.
+   */
+  public void selectOffices(Predicate<Office> newIsSelected) {
+    isSelected = newIsSelected;
+  }
+
+  /** Returns the subscription under which a table is compared, or null if all its keys are. */
+  @Nullable Subscription findSubscription(int tableId) {
+    List<Office> partialOffices =
+        getOffices().stream()
+            .filter(
+                office ->
+                    office.isPartial()
+                        && getSnapshot(office).tables().stream()
+                            .anyMatch(table -> table.id() == tableId && table.scoped()))
+            .toList();
+    return partialOffices.isEmpty()
+        ? null
+        : Iterables.getOnlyElement(partialOffices).subscription();
   }
 
   public List<Problem> getProblems() {
@@ -223,20 +250,20 @@ public final class SnapshotSet implements AutoCloseable {
   }
 
   private Stream<ComparisonProtocol.Extension> getExtensions() {
-    return offices.stream().map(office -> getSnapshot(office).extension());
+    return getOffices().stream().map(office -> getSnapshot(office).extension());
   }
 
   /** Returns the changes that some snapshots hold and others lack. */
   VersionVector getChangesInTransit() {
     VersionVector union = getUnion();
     VersionVector.Builder inTransit = new VersionVector.Builder();
-    offices.forEach(office -> inTransit.add(union.subtract(getVersionVector(office))));
+    getOffices().forEach(office -> inTransit.add(union.subtract(getVersionVector(office))));
     return inTransit.build();
   }
 
   public VersionVector getUnion() {
     VersionVector.Builder union = new VersionVector.Builder();
-    offices.forEach(office -> union.add(getVersionVector(office)));
+    getOffices().forEach(office -> union.add(getVersionVector(office)));
     return union.build();
   }
 
@@ -276,7 +303,7 @@ public final class SnapshotSet implements AutoCloseable {
 
   <Q extends Request, R> Map<Office, R> callAll(
       Endpoint<Q, R> endpoint, Function<Target, Q> request) throws InterruptedException {
-    return callEach(offices, endpoint, request, requestTimeout);
+    return callEach(getOffices(), endpoint, request, requestTimeout);
   }
 
   <R> Map<Office, R> callOffices(Collection<Office> receivers, Endpoint<Target, R> endpoint)

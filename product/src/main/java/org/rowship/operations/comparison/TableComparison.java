@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
@@ -93,6 +94,7 @@ public final class TableComparison {
   private boolean compareHeads(int tableId, Consumer consumer)
       throws IOException, InterruptedException {
     var inTransit = snapshots.getChangesInTransit();
+    Subscription subscription = snapshots.findSubscription(tableId);
 
     for (ScanResult result :
         snapshots
@@ -105,7 +107,8 @@ public final class TableComparison {
                         inTransit,
                         range,
                         /* detailed= */ true,
-                        /* keepsNestedXml= */ true))
+                        /* keepsNestedXml= */ true,
+                        subscription))
             .values()) {
       rowCount = Math.max(rowCount, result.rowCount());
       scanMillis = Math.max(scanMillis, result.elapsedMillis());

@@ -35,6 +35,10 @@ final class Repairer {
     this.isDryRun = isDryRun;
   }
 
+  @Nullable Office getSource() {
+    return source;
+  }
+
   /** Returns the number of rows that were or would be replaced, counted once for each office. */
   long getRepairedCopyCount() {
     return repairedCopyCount;

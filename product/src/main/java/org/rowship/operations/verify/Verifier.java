@@ -1,6 +1,7 @@
 package org.rowship.operations.verify;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,7 +116,7 @@ public final class Verifier {
       Verifier verifier = new Verifier(snapshots, repairer);
       List<VerifyReport.TableResult> tables = new ArrayList<>();
       for (TableVersion table : versions) {
-        if (repairer != null && repairer.findMovedRows(table.id())) {
+        if (repairer != null && verifier.findMovedRows(repairer, table)) {
           // An edit in transit hides a moved row's old key, and leaves its evidence only on
           // arrival.
           snapshots.closeSnapshots();
@@ -124,7 +125,10 @@ public final class Verifier {
             throw new IOException("the replicated tables have changed; run the repair again");
           }
         }
-        tables.add(verifier.compareTable(table));
+        tables.add(
+            table.scoped()
+                ? verifier.compareScopedTable(table)
+                : verifier.compareTable(table, repairer));
       }
       tables.sort(Comparator.comparing(VerifyReport.TableResult::table));
 
@@ -197,12 +201,23 @@ public final class Verifier {
     return snapshots.getOffices().stream()
         .filter(office -> office.name().equals(options.source()))
         .findFirst()
+        .map(Verifier::checkFullSource)
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
                     "--source is '"
                         + options.source()
                         + "', which is not an office that can be compared now"));
+  }
+
+  private static Office checkFullSource(Office source) {
+    if (source.isPartial()) {
+      throw new IllegalArgumentException(
+          "--source is '"
+              + source.name()
+              + "', which has a subscription and so lacks rows; name an office without one");
+    }
+    return source;
   }
 
   /** Returns the tables of most offices, and removes the offices that have others. */
@@ -228,7 +243,55 @@ public final class Verifier {
     return SchemaComparison.findCommonTables(snapshots);
   }
 
-  private VerifyReport.TableResult compareTable(TableVersion table)
+  /**
+   * See {@link Repairer#findMovedRows}. A scoped table's partial offices are checked with their
+   * references.
+   */
+  private boolean findMovedRows(Repairer repairer, TableVersion table)
+      throws IOException, InterruptedException {
+    snapshots.selectOffices(office -> !table.scoped() || !office.isPartial());
+    boolean needsNewSnapshots = repairer.findMovedRows(table.id());
+    snapshots.selectOffices(office -> true);
+    return needsNewSnapshots;
+  }
+
+  /** Compares the full offices with each other, and then each partial office with one of them. */
+  private VerifyReport.TableResult compareScopedTable(TableVersion table)
+      throws IOException, InterruptedException {
+    List<Office> partialOffices =
+        snapshots.getOffices().stream().filter(Office::isPartial).toList();
+    snapshots.selectOffices(office -> !office.isPartial());
+    VerifyReport.TableResult result = compareTable(table, repairer);
+    // The snapshot of a full office that was just repaired still has its wrong rows.
+    boolean mayRepair =
+        repairer != null && (repairer.getSource() != null || result.differingRowCount() == 0);
+    for (Office partial : partialOffices) {
+      snapshots.selectOffices(office -> !office.isPartial());
+      Office reference = findReference(partial);
+      if (reference != null) {
+        snapshots.selectOffices(Set.of(partial, reference)::contains);
+        if (repairer != null && mayRepair) {
+          var unused = repairer.findMovedRows(table.id());
+        }
+        result = result.addDifferences(compareTable(table, mayRepair ? repairer : null));
+      }
+    }
+    snapshots.selectOffices(office -> true);
+    return result;
+  }
+
+  /** Returns the source of the repair, or else the parent or any other of the selected offices. */
+  private @Nullable Office findReference(Office partial) {
+    Office source = repairer == null ? null : repairer.getSource();
+    List<Office> candidates = snapshots.getOffices();
+    int preferredId = source == null ? partial.parentId() : source.id();
+    return candidates.stream()
+        .filter(office -> office.id() == preferredId)
+        .findFirst()
+        .orElse(Iterables.getFirst(candidates, null));
+  }
+
+  private VerifyReport.TableResult compareTable(TableVersion table, @Nullable Repairer repairer)
       throws IOException, InterruptedException {
     long previousCount = differingRowCount;
     TableComparison comparison = new TableComparison(snapshots, null);

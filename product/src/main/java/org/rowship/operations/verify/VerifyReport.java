@@ -42,7 +42,18 @@ public record VerifyReport(
       long inTransitRowCount,
       long differingRowCount,
       long undecidedRowCount,
-      boolean complete) {}
+      boolean complete) {
+    /** Adds what the comparison of a partial office has found. */
+    TableResult addDifferences(TableResult other) {
+      return new TableResult(
+          table,
+          rowCount,
+          Math.max(inTransitRowCount, other.inTransitRowCount),
+          differingRowCount + other.differingRowCount,
+          undecidedRowCount + other.undecidedRowCount,
+          complete && other.complete);
+    }
+  }
 
   /**
    * A row that differs.

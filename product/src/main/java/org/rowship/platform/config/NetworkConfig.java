@@ -52,6 +52,9 @@ public record NetworkConfig(
         entry.put("address", office.address());
       }
       FallbackEntries.addKeys(entry, topology, office.id());
+      if (office.isPartial()) {
+        entry.put(SubsetConfigParser.SUBSCRIPTION_KEY, office.subscription().getValues());
+      }
       officeEntries.put(office.name(), entry);
     }
     Map<String, Object> tableEntries = new LinkedHashMap<>();
@@ -59,6 +62,9 @@ public record NetworkConfig(
       Map<String, Object> entry = new LinkedHashMap<>(Map.of("token", table.token()));
       if (table.tokenCondition() != null) {
         entry.put("token_condition", table.tokenCondition());
+      }
+      if (!table.scope().isEmpty()) {
+        entry.put(SubsetConfigParser.SCOPE_KEY, table.scope().getColumnNames());
       }
       tableEntries.put(table.name(), entry);
     }

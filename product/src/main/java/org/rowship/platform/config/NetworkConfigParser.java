@@ -41,6 +41,7 @@ final class NetworkConfigParser {
     }
     Topology topology = new Topology(offices);
     checkTree(officeEntries, topology);
+    SubsetConfigParser.checkPartialOffices(officeEntries, topology);
     return new NetworkConfig(
         topology.withFallbacks(FallbackEntries.parseFallbacks(officeEntries, topology)),
         parseTables(root.getMapping("tables", "'tables'")),
@@ -52,7 +53,7 @@ final class NetworkConfigParser {
     YamlMapping entry = getOfficeEntry(officeEntries, name);
     List<String> keys = new ArrayList<>(List.of("id", "parent", "address", "database"));
     keys.addAll(FallbackEntries.getKeys());
-    entry.checkKeys(keys);
+    entry.checkKeys(SubsetConfigParser.addKey(keys, SubsetConfigParser.SUBSCRIPTION_KEY));
     String parent = entry.findString("parent");
     if (parent != null && !officeEntries.getKeys().contains(parent)) {
       throw entry.createError(
@@ -64,7 +65,8 @@ final class NetworkConfigParser {
         name,
         parent == null ? Office.NONE : parseId(getOfficeEntry(officeEntries, parent)),
         address == null ? null : address.toString(),
-        false);
+        false,
+        SubsetConfigParser.parseSubscription(entry));
   }
 
   private static int parseId(YamlMapping entry) {
@@ -99,10 +101,15 @@ final class NetworkConfigParser {
     List<TableConfig> tables = new ArrayList<>();
     for (String name : tableEntries.getKeys()) {
       YamlMapping entry = tableEntries.getMapping(name, "table '" + name + "'");
-      entry.checkKeys(List.of("token", "token_condition"));
-      entry.checkValuesPresent();
+      List<String> tokenKeys = List.of("token", "token_condition");
+      entry.checkKeys(SubsetConfigParser.addKey(tokenKeys, SubsetConfigParser.SCOPE_KEY));
+      entry.checkValuesPresent(tokenKeys);
       TableConfig table =
-          new TableConfig(name, entry.getBoolean("token"), entry.findString("token_condition"));
+          new TableConfig(
+              name,
+              entry.getBoolean("token"),
+              entry.findString("token_condition"),
+              SubsetConfigParser.parseScope(entry));
       if (table.tokenCondition() != null && !table.token()) {
         throw entry.createError(
             "token_condition", "'token_condition' of table '" + name + "' requires 'token: true'");

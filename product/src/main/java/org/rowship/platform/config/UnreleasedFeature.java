@@ -23,4 +23,15 @@ public enum UnreleasedFeature {
         Strings.nullToEmpty(System.getProperty(SETTING_NAME, System.getenv(SETTING_NAME)));
     return Splitter.on(',').splitToList(names.toUpperCase(Locale.ROOT)).contains(name());
   }
+
+  /**
+   * Throws {@link IllegalArgumentException} for the command line's {@code optionName} while this
+   * feature is off.
+   */
+  public void checkOption(String optionName) {
+    if (!isEnabled()) {
+      throw new IllegalArgumentException(
+          "this release does not support " + optionName + "; omit it");
+    }
+  }
 }

@@ -93,9 +93,9 @@ final class YamlMapping {
     }
   }
 
-  /** Refuses a key without a value, which would otherwise count as missing. */
-  void checkValuesPresent() {
-    for (String key : entries.keySet()) {
+  /** Refuses one of {@code keys} without a value, which would otherwise count as missing. */
+  void checkValuesPresent(List<String> keys) {
+    for (String key : keys.stream().filter(entries::containsKey).toList()) {
       String value = findString(key);
       if (value == null || value.isBlank()) {
         throw createError(
@@ -217,12 +217,21 @@ final class YamlMapping {
 
   /** Returns an error at the line of {@code key}, or of this mapping if the key is missing. */
   IllegalArgumentException createError(String key, String cause) {
+    return new IllegalArgumentException(formatLocation(key) + cause);
+  }
+
+  /** Returns what precedes the cause in {@link #createError(String, String)}. */
+  String formatLocation(String key) {
     NodeTuple entry = entries.get(key);
-    return createError(entry == null ? line : getLine(entry), cause);
+    return formatLocation(entry == null ? line : getLine(entry));
+  }
+
+  private String formatLocation(int errorLine) {
+    return file + ": line " + errorLine + ": ";
   }
 
   private IllegalArgumentException createError(int errorLine, String cause) {
-    return new IllegalArgumentException(file + ": line " + errorLine + ": " + cause);
+    return new IllegalArgumentException(formatLocation(errorLine) + cause);
   }
 
   private static int getLine(NodeTuple entry) {

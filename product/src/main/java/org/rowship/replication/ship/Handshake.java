@@ -22,11 +22,12 @@ final class Handshake {
     local.historyCheck().captureEarlierOrigins();
     ownHello =
         new Message.Hello(
-            local.origin(),
-            local.applied().hasRows(),
-            local.log().getLogged(),
-            local.log().getStore().readChunkCounts(ChangeId.getOfficeId(local.origin())),
-            local.historyCheck().readHistory(peerId));
+                local.origin(),
+                local.applied().hasRows(),
+                local.log().getLogged(),
+                local.log().getStore().readChunkCounts(ChangeId.getOfficeId(local.origin())),
+                local.historyCheck().readHistory(peerId))
+            .withSubscription(local.subsets().subscription);
     exchange =
         new HelloExchange(
             ownHello,
@@ -57,6 +58,7 @@ final class Handshake {
               + ", but the database belongs to office "
               + ChangeId.getOfficeId(hello.origin()));
     }
+    local.subsets().checkPeer(peerId, hello.subscription());
     local.historyCheck().checkHello(peerId, hello, local.marks().get(peerId));
     return hello;
   }

@@ -25,6 +25,7 @@ public record LocalOffice(
     SnapshotSender snapshotSender,
     SnapshotReceiver snapshotReceiver,
     HistoryCheck historyCheck,
+    SubsetContext subsets,
     Ticker ticker) {
   /** Learns what a peer has logged, before anything is shipped to it. */
   @FunctionalInterface

@@ -266,7 +266,7 @@ public final class PeerSession implements LinkListener {
     local.helloListener().recordHello(link.getPeerId(), hello.logged());
     Mark resumePoint = markTracker.resumeMark(hello);
     Shipper started = new Shipper(local, frames, peer, resumePoint, hello, sentCounters);
-    snapshots = new SnapshotProtocol(local, hello, started, frames, this::runInSession);
+    snapshots = new SnapshotProtocol(local, hello, peer, started, frames, this::runInSession);
     peer.applied = VersionVector.EMPTY;
     peerLogged = hello.logged();
     peer.logged = peerLogged;
@@ -355,7 +355,7 @@ public final class PeerSession implements LinkListener {
     if (progress != null) {
       frames.write(progress);
     }
-    Objects.requireNonNull(snapshots).sendOffer();
+    Objects.requireNonNull(snapshots).sendOffer(peerHasRows);
   }
 
   private void sendFrame(byte[] frame) {

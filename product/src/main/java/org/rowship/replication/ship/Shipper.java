@@ -17,6 +17,7 @@ import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.PeerVersionVector;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.ChannelCursor;
@@ -50,6 +51,17 @@ final class Shipper {
   private final Mark resumePoint;
   private final Map<Long, Integer> sentChunkCounts;
   private final TreeMap<Integer, ChannelCursor> cursors = new TreeMap<>();
+
+  /** Set if the peer is a partial office. */
+  private final @Nullable FilteredSender filteredSender;
+
+  /** A partial office replays only its own channel, because it has the others filtered. */
+  private final boolean isPartial;
+
+  /**
+   * Whether the current call of {@link #shipSegments} has met a segment that it may not send yet.
+   */
+  private boolean hasWaitingSegment;
 
   /** What will not be replayed besides the log start, because a snapshot transfer is faster. */
   private VersionVector withheld = VersionVector.EMPTY;
@@ -97,6 +109,11 @@ final class Shipper {
     sentChunkCounts = new HashMap<>(hello.chunkCounts());
     peer.largeTransactions.clear();
     peer.sentSnapshot = VersionVector.EMPTY;
+    isPartial = local.subsets().subscription.isPartial();
+    filteredSender =
+        hello.subscription().isPartial()
+            ? new FilteredSender(local, hello, frames, peer, this::sendSegment)
+            : null;
   }
 
   void recordReceived(Segment segment) {
@@ -155,7 +172,13 @@ final class Shipper {
   /** Returns the mark that holds once the peer has acknowledged all that is written. */
   Mark getMark() {
     Map<Integer, ChannelPosition> positions = new HashMap<>(resumePoint.positions());
-    cursors.forEach((channel, cursor) -> positions.put(channel, cursor.getPosition()));
+    cursors.forEach(
+        (channel, cursor) ->
+            positions.put(
+                channel,
+                filteredSender == null
+                    ? cursor.getPosition()
+                    : filteredSender.getSentPosition(cursor)));
     return new Mark(positions, peerVersionVector.toVersionVector());
   }
 
@@ -168,6 +191,7 @@ final class Shipper {
   boolean shipSegments(boolean replays, boolean isChild, long deadlineNanos) throws SQLException {
     this.deadlineNanos = deadlineNanos;
     isLate = false;
+    hasWaitingSegment = false;
     List<ChannelCursor> backlogs = new ArrayList<>();
     Map<Integer, ChannelPosition> channelEnds = isChild ? log.getRoundEnds() : log.getChannelEnds();
     if (replays && channelEnds != shippedEnds) {
@@ -186,10 +210,11 @@ final class Shipper {
           sendNext(cursor);
         }
       }
-      if (!isLate && backlogs.isEmpty() && pausedChannels.isEmpty()) {
+      if (!isLate && !hasWaitingSegment && backlogs.isEmpty() && pausedChannels.isEmpty()) {
         shippedEnds = channelEnds;
       }
     }
+    sendFilteredSegments();
     frames.flush();
     while (frames.getWindow().hasRoomForBacklog() && (snapshot != null || !backlogs.isEmpty())) {
       takeTurn(backlogs);
@@ -197,8 +222,15 @@ final class Shipper {
         break;
       }
     }
+    sendFilteredSegments();
     frames.flush();
     return isLate;
+  }
+
+  private void sendFilteredSegments() {
+    if (filteredSender != null) {
+      filteredSender.sendDueSegments(Shipper::isLive);
+    }
   }
 
   /** Returns whether the deadline has passed, in which case the caller must stop. */
@@ -241,7 +273,9 @@ final class Shipper {
         // A moved office can deliver the peer's changes before the peer itself has stated them.
         peerVersionVector.add(entry.segment());
       } else if (!peerVersionVector.covers(entry.segment())) {
-        return entry.segment();
+        boolean isWaiting = isWaiting(cursor.getChannel());
+        hasWaitingSegment |= isWaiting;
+        return isWaiting ? null : entry.segment();
       }
       cursor.advance();
       peer.largeTransactions.remove(cursor.getChannel());
@@ -250,6 +284,12 @@ final class Shipper {
       }
     }
     return null;
+  }
+
+  private boolean isWaiting(int channel) {
+    return isPartial
+        ? channel != ChangeId.getOfficeId(origin)
+        : filteredSender != null && filteredSender.isWaiting(channel);
   }
 
   @SuppressWarnings("ReferenceEquality") // The log start is replaced whenever it grows.
@@ -266,6 +306,9 @@ final class Shipper {
   private void sendNext(ChannelCursor cursor) throws SQLException {
     Segment first = peekUnsent(cursor);
     if (first == null) {
+      return;
+    } else if (filteredSender != null) {
+      filteredSender.sendNext(cursor, isObserved);
       return;
     }
     ChunkedPayload payload = first.chunkedPayload();

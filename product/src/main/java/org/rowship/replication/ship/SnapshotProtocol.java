@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.snapshot.SnapshotSender;
@@ -21,12 +22,20 @@ final class SnapshotProtocol {
   private final Executor linkThread;
   private final CatchUpPlanner planner;
   private final Message.Hello peerHello;
+
+  /** That of the partial office at either end. */
+  private final Subscription subscription;
+
+  /** Set at a partial office. */
+  private final @Nullable UpwardSnapshots upward;
+
   private Message.@Nullable SnapshotPreference peerPreference;
   private Message.@Nullable SnapshotPreference sentPreference;
 
   SnapshotProtocol(
       LocalOffice local,
       Message.Hello peerHello,
+      Peer peer,
       Shipper shipper,
       FrameWriter frames,
       Executor linkThread)
@@ -37,21 +46,31 @@ final class SnapshotProtocol {
     this.linkThread = linkThread;
     peerId = ChangeId.getOfficeId(peerHello.origin());
     this.peerHello = peerHello;
+    Subscription own = local.subsets().subscription;
+    subscription = own.isPartial() ? own : peerHello.subscription();
+    upward = own.isPartial() ? new UpwardSnapshots(local, peer) : null;
     planner = new CatchUpPlanner(local, shipper, frames.getWindow());
   }
 
   /** Runs before each round of shipping. */
   void reviseDecision() throws SQLException {
+    SnapshotHeader dueHeader = upward == null ? null : upward.takeDueHeader();
+    if (dueHeader != null) {
+      shipper.startSnapshot(dueHeader);
+    }
     if (peerPreference != null) {
       local.snapshotReceiver().getTarget().recordPreference(peerId, peerPreference);
-      if (!peerPreference.observesEachChange() && !peerPreference.blocksWriters()) {
+      // The planner's estimates are those of all rows.
+      if (!subscription.isPartial()
+          && !peerPreference.observesEachChange()
+          && !peerPreference.blocksWriters()) {
         planner.reviseDecision(peerPreference.canExchange());
       }
     }
   }
 
   /** Runs with each progress report. */
-  void sendOffer() {
+  void sendOffer(boolean peerHasRows) {
     Message.SnapshotPreference preference =
         local.snapshotReceiver().getTarget().getPreference(peerId);
     if (!preference.equals(sentPreference)) {
@@ -60,7 +79,14 @@ final class SnapshotProtocol {
     }
     VersionVector withheld =
         local.applied().hasRows() ? shipper.getWithheld() : VersionVector.EMPTY;
-    if (!peerHello.hasRows() || (peerPreference != null && peerPreference.canExchange())) {
+    if (upward != null) {
+      // A first copy never comes from a partial office.
+      withheld =
+          peerHasRows
+              ? upward.selectOffer(withheld, shipper.getMark().versionVector())
+              : VersionVector.EMPTY;
+    } else if (!subscription.isPartial()
+        && (!peerHello.hasRows() || (peerPreference != null && peerPreference.canExchange()))) {
       withheld =
           withheld.union(
               local.snapshotSender().getRelayedChanges(peerId, shipper.getMark().versionVector()));
@@ -82,7 +108,12 @@ final class SnapshotProtocol {
     } else if (message instanceof Message.SnapshotPreference preference) {
       peerPreference = preference;
       shipper.setObserved(preference.observesEachChange());
+    } else if (message instanceof Message.SnapshotStart start) {
+      checkHeader(start.header());
     } else if (message instanceof Message.SnapshotRequest request) {
+      if (upward != null) {
+        upward.recordRequest();
+      }
       local
           .snapshotSender()
           .prepareSnapshot(
@@ -90,12 +121,31 @@ final class SnapshotProtocol {
               request.applied(),
               peerHello.chunkCounts(),
               new SnapshotSender.Subscriber(
+                  subscription,
                   header -> linkThread.execute(() -> sendHeader(header)),
                   () -> linkThread.execute(SnapshotProtocol::closeLink)));
     }
   }
 
+  /** The merge of a snapshot with other keys would claim rows that this office has not got. */
+  private void checkHeader(SnapshotHeader header) {
+    if (!header.subscription().equals(subscription)) {
+      throw new LinkException(
+          "a snapshot has the subscription "
+              + header.subscription()
+              + ", expected "
+              + subscription);
+    } else if (peerHello.subscription().isPartial() && !local.applied().hasRows()) {
+      throw new LinkException(
+          "office " + peerId + " has a subscription, and cannot send a first copy");
+    }
+  }
+
   private void sendHeader(SnapshotHeader header) {
+    if (upward != null) {
+      upward.holdHeader(header);
+      return;
+    }
     planner.limitWithheld(header.covered());
     shipper.startSnapshot(header);
   }

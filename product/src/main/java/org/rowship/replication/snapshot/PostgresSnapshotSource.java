@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.Consumer;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -24,9 +25,10 @@ public record PostgresSnapshotSource(SnapshotContext context, LogWriter writer)
       }
 
       @Override
-      public SnapshotHeader buildSnapshot(VersionVector since, Consumer<SnapshotHeader> listener)
+      public SnapshotHeader buildSnapshot(
+          VersionVector since, Subscription subscription, Consumer<SnapshotHeader> listener)
           throws SQLException, InterruptedException {
-        return new SnapshotBuilder(context, connection, since)
+        return new SnapshotBuilder(context, connection, since, subscription)
             .buildSnapshot(new ChunkWriter(writer, context.getOfficeId()), listener);
       }
 
@@ -43,13 +45,14 @@ public record PostgresSnapshotSource(SnapshotContext context, LogWriter writer)
   }
 
   @Override
-  public long estimateSnapshotRowCount(VersionVector since) throws SQLException {
+  public long estimateSnapshotRowCount(VersionVector since, Subscription subscription)
+      throws SQLException {
     return context
         .pool()
         .call(
             connection ->
                 SnapshotEstimator.estimateSnapshotRowCount(
-                    connection, CatalogReader.readCatalog(connection), since));
+                    connection, CatalogReader.readCatalog(connection), since, subscription));
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.segment.SnapshotRole;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionWorkers;
@@ -26,6 +27,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.ScopeSql;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.ChunkWriter;
@@ -57,6 +59,7 @@ final class SnapshotBuilder {
   private final SnapshotContext context;
   private final Connection connection;
   private final VersionVector since;
+  private final Subscription subscription;
 
   /** The scans of large tables, and those tables. */
   private final List<ConnectionWorkers.Task> parallelScans = new ArrayList<>();
@@ -64,7 +67,12 @@ final class SnapshotBuilder {
   private final List<String> largeTables = new ArrayList<>();
 
   /** {@code connection} is in auto-commit mode before and after the build. */
-  SnapshotBuilder(SnapshotContext context, Connection connection, VersionVector since) {
+  SnapshotBuilder(
+      SnapshotContext context,
+      Connection connection,
+      VersionVector since,
+      Subscription subscription) {
+    this.subscription = subscription;
     this.context = context;
     this.connection = connection;
     this.since = since;
@@ -77,16 +85,19 @@ final class SnapshotBuilder {
         VisibleVersionVector.beginSnapshot(connection)
             .subtract(ComparisonRequests.readDoubtfulClaims(connection).intersect(since));
     Catalog catalog = CatalogReader.readCatalog(connection);
-    long estimate = SnapshotEstimator.estimateSnapshotRowCount(connection, catalog, since);
+    long estimate =
+        SnapshotEstimator.estimateSnapshotRowCount(connection, catalog, since, subscription);
     SnapshotOutput output =
         new SnapshotOutput(
             chunks,
-            new SnapshotHeader(since, covered, estimate, 0, chunks.getLoggedPrefix(), false),
+            new SnapshotHeader(
+                since, covered, estimate, 0, chunks.getLoggedPrefix(), false, subscription),
+            catalog,
             listener);
     // The changes of one forked row can span blocks, so no other thread writes meanwhile.
     SnapshotOutput.Buffer buffer = output.new Buffer();
     for (Table table : catalog.getTables()) {
-      writeTable(table.schemaVersion(), output, buffer);
+      writeTable(table, output, buffer);
     }
     writeQuery(
         SnapshotRole.SUPERSEDED_LOSER,
@@ -144,9 +155,9 @@ final class SnapshotBuilder {
     }
   }
 
-  private void writeTable(
-      SchemaVersion schemaVersion, SnapshotOutput output, SnapshotOutput.Buffer buffer)
+  private void writeTable(Table table, SnapshotOutput output, SnapshotOutput.Buffer buffer)
       throws SQLException, InterruptedException {
+    SchemaVersion schemaVersion = table.schemaVersion();
     String forkedKeys = FORKED_KEYS.formatted(schemaVersion.tableId());
     TombstoneTable tombstones = new TombstoneTable(schemaVersion);
     // A compact key costs a fraction of a key image.
@@ -170,6 +181,8 @@ final class SnapshotBuilder {
               + leaf
               + " t WHERE "
               + StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
+              + " AND "
+              + ScopeSql.getRowCondition(table, subscription, "t")
               + isNotForked.formatted(tombstones.getCompactKey("t"));
 
       List<String> ranges =
@@ -193,6 +206,8 @@ final class SnapshotBuilder {
             + tombstones.getSubquery()
             + " t WHERE "
             + StoredChanges.getUnknownCondition(since, "t.origin", "t.counter")
+            + " AND "
+            + ScopeSql.getKeyCondition(table, subscription, "t.key")
             + isNotForked.formatted("t.compact_key"),
         buffer);
   }

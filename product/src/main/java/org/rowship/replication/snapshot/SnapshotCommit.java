@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -26,12 +27,14 @@ import org.rowship.storage.store.ConflictStore;
  * The apply transaction that makes a snapshot visible, on either path. It records the version
  * vector after {@code rowWriter} has put the rows into the tables.
  *
+ * @param addition what it adds to the version vector: all that it covers, except in a row recovery
  * @param managesLocks whether {@code rowWriter} is an exchange
  */
 record SnapshotCommit(
     SnapshotContext context,
     IncomingSnapshot snapshot,
     ExchangeSource source,
+    VersionVector addition,
     SnapshotSamples samples,
     TableExchange.Step rowWriter,
     boolean managesLocks)
@@ -40,7 +43,7 @@ record SnapshotCommit(
 
   @Override
   public VersionVector getVersionVector() {
-    return source.covered();
+    return addition;
   }
 
   @Override
@@ -93,7 +96,7 @@ record SnapshotCommit(
   }
 
   private VersionVector getLogStartAddition() {
-    return source.covered().subtract(context.log().getLogged());
+    return addition.subtract(context.log().getLogged());
   }
 
   /**
@@ -101,6 +104,7 @@ record SnapshotCommit(
    */
   private void mergeOmittedRows(ApplyTransaction transaction) throws SQLException {
     VersionVector covered = source.covered();
+    Subscription subscription = snapshot.getHeader().subscription();
     Map<RowKey, Change> page = new HashMap<>();
     SlowPath.Merger merger = (key, heads, isKnown) -> heads.mergeOmittedSnapshot(covered::contains);
     Sql.forEachRow(
@@ -108,8 +112,11 @@ record SnapshotCommit(
         "SELECT table_id, key, origin, counter FROM rowship.missing_base",
         row -> {
           ChangeId id = new ChangeId(row.getLong(3), row.getLong(4));
-          if (covered.contains(id)) {
-            RowKey key = new RowKey(row.getInt(1), row.getBytes(2));
+          RowKey key = new RowKey(row.getInt(1), row.getBytes(2));
+          // A partial sender knows nothing of the keys that it does not hold.
+          if (covered.contains(id)
+              && subscription.holdsKey(
+                  key, transaction.getCatalog().getTable(key.tableId()).scope())) {
             page.put(
                 key,
                 ConflictStore.createMissingBase(

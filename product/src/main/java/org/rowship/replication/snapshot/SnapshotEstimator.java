@@ -2,9 +2,11 @@ package org.rowship.replication.snapshot;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.ScopeSql;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.StoredChanges;
@@ -34,7 +36,8 @@ final class SnapshotEstimator {
   /**
    * Returns the number of rows and tombstones whose changes {@code since} lacks, from random pages.
    */
-  static long estimateSnapshotRowCount(Connection connection, Catalog catalog, VersionVector since)
+  static long estimateSnapshotRowCount(
+      Connection connection, Catalog catalog, VersionVector since, Subscription subscription)
       throws SQLException {
     long rowCount = 0;
     for (Table table : catalog.getTables()) {
@@ -42,12 +45,17 @@ final class SnapshotEstimator {
           estimateRowCount(
               connection,
               table.name(),
-              StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter"));
+              StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
+                  + " AND "
+                  + ScopeSql.getRowCondition(table, subscription, "t"));
+      TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());
       rowCount +=
           estimateRowCount(
               connection,
-              new TombstoneTable(table.schemaVersion()).getName(),
-              StoredChanges.getUnknownCondition(since, "t.origin", "t.counter"));
+              tombstones.getName(),
+              StoredChanges.getUnknownCondition(since, "t.origin", "t.counter")
+                  + " AND "
+                  + ScopeSql.getKeyCondition(table, subscription, tombstones.getKeyImage("t")));
     }
     return rowCount;
   }

@@ -10,7 +10,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.segment.RecoveredChanges;
 import org.rowship.core.shipping.TransferProgress;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.RetryDelay;
@@ -53,7 +55,10 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private final ExchangeSource source;
   private final SnapshotSamples samples;
   private final MergeProgress progress;
-  private final SnapshotCommit inPlaceCommit;
+
+  /** Set if the sender is a partial office with a surplus. */
+  private final @Nullable RecoveredChanges recovered;
+
   private final CollisionLocks collisionLocks = new CollisionLocks();
   private final RetryDelay retryDelay = new RetryDelay(RETRY_DELAY);
   private volatile @Nullable String inPlaceReason;
@@ -82,8 +87,11 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
                 : ExchangeSource.Kind.FIRST_COPY);
     samples = new SnapshotSamples(source.peerId(), source::isNew);
     progress = new MergeProgress(snapshot, activity);
-    inPlaceCommit =
-        new SnapshotCommit(context, snapshot, source, samples, this::writeRowsInPlace, false);
+    RecoveredChanges changes = new RecoveredChanges(snapshot.getHeader(), peerId, source.initial());
+    recovered =
+        context.route().get().getConfiguredTree().isPartial(peerId) && changes.hasSurplus()
+            ? changes
+            : null;
   }
 
   @Override
@@ -173,6 +181,8 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
             .pool()
             .call(connection -> InPlaceMerge.hasTombstones(connection, context.catalogs().get()))) {
       inPlaceReason = "rows were set aside";
+    } else if (recovered != null) {
+      inPlaceReason = "it recovers rows from an office with a subscription";
     }
     try {
       if (inPlaceReason == null) {
@@ -244,7 +254,12 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
     context.pool().run(this::checkInPlaceSpace);
     mayUseShadows = mayUseShadows && source.isFirstCopy() && canDropShadows();
     progress.startPhase(TransferProgress.Phase.MERGING_IN_PLACE);
-    inPlaceCommit.runExclusively();
+    VersionVector addition =
+        recovered == null
+            ? source.covered()
+            : SurplusReader.readAddition(context, snapshot.getHeader(), recovered);
+    new SnapshotCommit(context, snapshot, source, addition, samples, this::writeRowsInPlace, false)
+        .runExclusively();
   }
 
   private boolean canDropShadows() throws SQLException, InterruptedException {

@@ -2,11 +2,15 @@ package org.rowship.replication.snapshot;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.subset.Scope;
+import org.rowship.core.subset.Subscription;
+import org.rowship.core.subset.TableScopes;
 import org.rowship.storage.log.ChunkWriter;
 
 /** Stores the blocks of one snapshot, which several threads encode, and reports its growth. */
@@ -15,6 +19,8 @@ final class SnapshotOutput {
 
   private final ChunkWriter chunks;
   private final Consumer<SnapshotHeader> listener;
+  private final Subscription subscription;
+  private final TableScopes scopes;
   private SnapshotHeader header;
   private long rowCount;
 
@@ -23,7 +29,13 @@ final class SnapshotOutput {
     private final List<Change> changes = new ArrayList<>();
     private long byteCount;
 
+    /** Drops a change whose key is outside the snapshot's subscription. */
     void addChange(Change change) throws InterruptedException {
+      if (subscription.isPartial()
+          && !subscription.holdsKey(
+              change.key(), Objects.requireNonNullElse(scopes.findScope(change), Scope.SHARED))) {
+        return;
+      }
       changes.add(change);
       byteCount += change.getByteCount();
       if (byteCount > BlockCodec.TARGET_BYTES) {
@@ -40,7 +52,13 @@ final class SnapshotOutput {
     }
   }
 
-  SnapshotOutput(ChunkWriter chunks, SnapshotHeader first, Consumer<SnapshotHeader> listener) {
+  SnapshotOutput(
+      ChunkWriter chunks,
+      SnapshotHeader first,
+      TableScopes scopes,
+      Consumer<SnapshotHeader> listener) {
+    subscription = first.subscription();
+    this.scopes = scopes;
     this.chunks = chunks;
     this.listener = listener;
     header = first;

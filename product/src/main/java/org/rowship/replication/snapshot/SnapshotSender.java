@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 
@@ -39,10 +40,12 @@ public final class SnapshotSender {
   /**
    * A peer's link.
    *
+   * @param subscription that of the partial office at either end
    * @param headerConsumer gets a large snapshot several times while it is incomplete
    * @param abortAction runs if the snapshot will not be completed
    */
-  public record Subscriber(Consumer<SnapshotHeader> headerConsumer, Runnable abortAction) {}
+  public record Subscriber(
+      Subscription subscription, Consumer<SnapshotHeader> headerConsumer, Runnable abortAction) {}
 
   private final int officeId;
   private final TransferContext context;
@@ -142,6 +145,7 @@ public final class SnapshotSender {
     SnapshotHeader prefix = snapshot.getLoggedPrefix();
     latestRelay = null;
     if (context.getNeighborIds().size() > 1
+        && !prefix.subscription().isPartial()
         && (!context.applied().hasRows()
             || prefix.getExpectedRowCount() >= context.minRelayedRowCount())) {
       SnapshotRelay relay =
@@ -195,11 +199,12 @@ public final class SnapshotSender {
   private void provideSnapshot(
       int peerId, VersionVector applied, Map<Long, Integer> chunkCounts, Subscriber subscriber)
       throws SQLException, InterruptedException {
-    SnapshotRelay relay = findRelay(peerId, applied);
+    Subscription subscription = subscriber.subscription();
+    SnapshotRelay relay = subscription.isPartial() ? null : findRelay(peerId, applied);
     if (relay != null && relay.growing().trySubscribe(peerId, subscriber, header -> true)) {
       return;
     }
-    long rowCount = applied.isEmpty() ? 0 : source.estimateSnapshotRowCount(applied);
+    long rowCount = applied.isEmpty() ? 0 : source.estimateSnapshotRowCount(applied, subscription);
     // Adopted rows are ranked against the first copy, so it must not precede the invitation.
     VersionVector invitation =
         applied.isEmpty() ? source.readMembershipChange(peerId) : VersionVector.EMPTY;
@@ -209,7 +214,9 @@ public final class SnapshotSender {
                     && header
                         .chunkedPayload()
                         .equals(relay.snapshot().getHeader().chunkedPayload()))
-                || (isUseful(header, applied)
+                || (!subscription.isPartial()
+                    && !header.subscription().isPartial()
+                    && isUseful(header, applied)
                     && header.covered().containsAll(invitation)
                     && header.covered().union(applied).containsAll(context.log().getLogStart())
                     && (header.since().equals(applied)
@@ -225,7 +232,9 @@ public final class SnapshotSender {
       SnapshotHeader previous = headers.get(peerId);
       Optional<SnapshotHeader> stored =
           previous != null
+                  && previous.subscription().equals(subscription)
                   && isUseful(previous, applied)
+                  && !isRepeatedSurplus(previous, applied)
                   && !isOutdated(previous, applied, chunkCounts)
               ? Optional.of(previous)
               : headers.values().stream().filter(isSuitable).findFirst();
@@ -240,7 +249,9 @@ public final class SnapshotSender {
           stored.isPresent()
               ? stored.get()
               : session.buildSnapshot(
-                  widenForNeighbors(applied, rowCount), growing::publishHeader));
+                  subscription.isPartial() ? applied : widenForNeighbors(applied, rowCount),
+                  subscription,
+                  growing::publishHeader));
     } finally {
       lock.unlock();
     }
@@ -260,6 +271,15 @@ public final class SnapshotSender {
       }
     }
     return headers;
+  }
+
+  /**
+   * A merge does not add all of a partial office's surplus, so only its own changes show that it is
+   * pending.
+   */
+  private boolean isRepeatedSurplus(SnapshotHeader header, VersionVector applied) {
+    return context.route().get().getConfiguredTree().isPartial(officeId)
+        && applied.containsAll(header.covered().filterOffice(officeId));
   }
 
   private static boolean isUseful(SnapshotHeader header, VersionVector applied) {
@@ -282,7 +302,7 @@ public final class SnapshotSender {
         header.rowCount()
             * chunkCounts.getOrDefault(payload.id(), 0)
             / Math.max(1, payload.chunkCount());
-    return source.estimateSnapshotRowCount(merged)
+    return source.estimateSnapshotRowCount(merged, header.subscription())
         > Math.max(MIN_OUTDATING_ROW_COUNT, receivedRowCount);
   }
 
@@ -299,7 +319,8 @@ public final class SnapshotSender {
       if (rowCount >= MIN_WIDENED_ROW_COUNT
           && !common.isEmpty()
           && !common.equals(since)
-          && source.estimateSnapshotRowCount(common) <= Math.sqrt(MAX_SHARED_GROWTH) * rowCount) {
+          && source.estimateSnapshotRowCount(common, Subscription.NONE)
+              <= Math.sqrt(MAX_SHARED_GROWTH) * rowCount) {
         since = common;
       }
     }

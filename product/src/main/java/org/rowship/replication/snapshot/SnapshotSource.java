@@ -3,6 +3,7 @@ package org.rowship.replication.snapshot;
 import java.sql.SQLException;
 import java.util.function.Consumer;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.VersionVector;
 
 /** The database from which a {@link SnapshotSender} builds snapshots. */
@@ -12,10 +13,11 @@ public interface SnapshotSource {
     SnapshotStore getStore();
 
     /**
-     * Stores the chunks of a snapshot that omits {@code since}, and passes its incomplete headers
-     * to {@code listener}.
+     * Stores the chunks of a snapshot that omits {@code since} and the keys outside {@code
+     * subscription}, and passes its incomplete headers to {@code listener}.
      */
-    SnapshotHeader buildSnapshot(VersionVector since, Consumer<SnapshotHeader> listener)
+    SnapshotHeader buildSnapshot(
+        VersionVector since, Subscription subscription, Consumer<SnapshotHeader> listener)
         throws SQLException, InterruptedException;
 
     @Override
@@ -26,7 +28,7 @@ public interface SnapshotSource {
 
   long estimateTableRowCount() throws SQLException;
 
-  long estimateSnapshotRowCount(VersionVector since) throws SQLException;
+  long estimateSnapshotRowCount(VersionVector since, Subscription subscription) throws SQLException;
 
   /** Returns the change that has written the membership row of {@code officeId}, if it has one. */
   VersionVector readMembershipChange(int officeId) throws SQLException;

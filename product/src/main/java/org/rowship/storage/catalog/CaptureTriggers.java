@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
@@ -149,9 +150,12 @@ public final class CaptureTriggers {
         .forEach(names -> variables.put("lock_counters", names));
     variables.put("new_key", KindColumns.getNewKey(schemaVersion, "NEW"));
     variables.put("new_compact_key", tombstones.getCompactKey("NEW"));
+    Subscription subscription = SubsetStore.readLocalSubscription(connection);
+    variables.put("scope_delete_guard", ScopeSql.getDeleteGuard(table, subscription));
     variables.put(
         "value_guard",
-        IntervalGuard.getTriggerCheck(connection, table)
+        ScopeSql.getRowGuard(table, subscription)
+            + IntervalGuard.getTriggerCheck(connection, table)
             + StaleKeyGuard.getTriggerCheck(connection, table)
             + XmlGuard.getTriggerCheck(table)
             + TextFormGuard.getTriggerStatements(connection, table));

@@ -12,19 +12,28 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.subset.Scope;
+import org.rowship.core.subset.TableScopes;
 import org.rowship.platform.database.SqlStates;
 
 /** The replicated tables at one moment. */
-public final class Catalog {
+public final class Catalog implements TableScopes {
 
   private final long version;
   private final SchemaVersionHistory history;
   private final String mismatchCause;
   private final ImmutableMap<Integer, Table> tablesById;
   private final Set<Integer> observedTableIds;
+  private final Map<Integer, Scope> scopesByTableId;
   private final ImmutableMap<Integer, SchemaVersion> schemaVersionsById;
 
-  Catalog(long version, SchemaVersionHistory history, String mismatchCause, List<Table> tables) {
+  Catalog(
+      long version,
+      SchemaVersionHistory history,
+      String mismatchCause,
+      List<Table> tables,
+      Map<Integer, Scope> scopesByTableId) {
+    this.scopesByTableId = scopesByTableId;
     this.history = history;
     this.mismatchCause = mismatchCause;
     this.version = version;
@@ -97,6 +106,14 @@ public final class Catalog {
   public boolean knowsSchemaVersion(Change change) {
     Change upgraded = history.upgradeChange(change);
     return upgraded == null || schemaVersionsById.containsKey(upgraded.schemaVersionId());
+  }
+
+  @Override
+  public @Nullable Scope findScope(Change change) {
+    int tableId = change.key().tableId();
+    return tablesById.containsKey(tableId) || isRemoved(change)
+        ? scopesByTableId.getOrDefault(tableId, Scope.SHARED)
+        : null;
   }
 
   public @Nullable Table findTable(int tableId) {

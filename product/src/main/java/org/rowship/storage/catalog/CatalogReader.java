@@ -20,7 +20,8 @@ public final class CatalogReader {
         Sql.queryString(
             connection,
             "SELECT coalesce(max(cause), 'a migration has not run here yet, or the offices were installed with different schemas') FROM rowship.migration_failure"),
-        TableReader.readTables(connection, Integer.MIN_VALUE, Integer.MAX_VALUE));
+        TableReader.readTables(connection, Integer.MIN_VALUE, Integer.MAX_VALUE),
+        SubsetStore.readScopes(connection, Integer.MIN_VALUE, Integer.MAX_VALUE));
   }
 
   /** Makes the agent read the catalog again once the transaction has committed. */

@@ -18,6 +18,7 @@ import org.rowship.storage.catalog.IncompatibilityReport.SchemaIncompatibility;
 /** Checks a set of tables without changing or locking them, and orders the fixes into a script. */
 public final class IncompatibilityFinder {
   private final Connection connection;
+  private final List<TableConfig> addedTables;
   private final Set<String> tableNames = new LinkedHashSet<>();
   private final List<SchemaIncompatibility> obstacles = new ArrayList<>();
 
@@ -29,6 +30,7 @@ public final class IncompatibilityFinder {
   private IncompatibilityFinder(Connection connection, List<TableConfig> addedTables)
       throws SQLException {
     this.connection = connection;
+    this.addedTables = addedTables;
     resolveNames(addedTables);
   }
 
@@ -128,6 +130,9 @@ public final class IncompatibilityFinder {
           tables);
     }
     addIncompatibilitys("SELECT rowship.find_subscriber_obstacles(?::regclass[]), NULL", tables);
+    for (String message : ScopeChecks.findObstacles(connection, addedTables)) {
+      addIncompatibility(new SchemaIncompatibility(message, null));
+    }
     // Renames come last, because the other fixes use the old names.
     addIncompatibilitys(
         "SELECT * FROM rowship.find_table_obstacles(?::regclass[]) ORDER BY fix ~ ' RENAME ', 1",

@@ -18,6 +18,7 @@ public final class InternalTables {
           "rowship.office_move",
           "rowship.office_fallback",
           "rowship.replaced_row",
+          "rowship.office_subscription",
           TokenSql.TABLE_TOKEN_NAME);
 
   private InternalTables() {}

@@ -1,7 +1,9 @@
 package org.rowship.storage.catalog;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.subset.Scope;
 
 /**
  * A replicated table.
@@ -13,7 +15,12 @@ public record Table(
     boolean token,
     @Nullable String tokenCondition,
     boolean observesEachChange,
-    WriteTraits writeTraits) {
+    WriteTraits writeTraits,
+    Scope scope) {
+  public List<Column> getScopeColumns() {
+    return scope.keyIndexes().stream().map(schemaVersion.keyColumns()::get).toList();
+  }
+
   public int id() {
     return schemaVersion.tableId();
   }

@@ -3,6 +3,7 @@ package org.rowship.storage.catalog;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 
@@ -24,11 +25,19 @@ public record TableEntry(
     List<String> removedNames = WriteRefusal.readTableNames(connection);
     return Sql.query(
         connection,
-        "SELECT table_id, relation::text, token, token_condition, migration_id, restore_actions FROM rowship.replicated_table ORDER BY 2",
+        """
+        SELECT table_id, relation::text, token, token_condition, migration_id, restore_actions,
+          ARRAY(SELECT quote_ident((rowship.get_key_columns(relation))[key_index + 1]) FROM unnest(key_indexes) key_index)
+        FROM rowship.replicated_table LEFT JOIN rowship.table_scope ON scoped_table_id = table_id ORDER BY 2
+        """,
         row ->
             new TableEntry(
                 row.getInt(1),
-                new TableConfig(row.getString(2), row.getBoolean(3), row.getString(4)),
+                new TableConfig(
+                    row.getString(2),
+                    row.getBoolean(3),
+                    row.getString(4),
+                    ScopeConfig.of(Sql.getStrings(row, 7))),
                 row.getInt(5),
                 row.getString(6),
                 removedNames.contains(row.getString(2))));

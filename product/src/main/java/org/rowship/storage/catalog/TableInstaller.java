@@ -139,6 +139,7 @@ public final class TableInstaller {
     Table table = TableReader.readTable(connection, entry.tableId());
     InternalWrite.STAMP.runMarked(connection, () -> TokenSql.protectSeededRows(connection, table));
     checkRowSizes(connection, table);
+    ScopeSql.checkExistingRows(connection, table);
     IntervalGuard.checkExistingRows(connection, table);
     XmlGuard.checkExistingRows(connection, table);
     TextFormGuard.checkExistingRows(connection, table);
@@ -188,6 +189,7 @@ public final class TableInstaller {
         config.tokenCondition(),
         entry.migrationId(),
         entry.restoreActions());
+    SubsetStore.insertScope(connection, entry.tableId(), name, config.scope());
     return name;
   }
 

@@ -6,8 +6,10 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.subset.Scope;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
 
@@ -76,6 +78,7 @@ public final class TableReader {
         minId,
         maxId,
         StampColumns.NAMES.toArray(String[]::new));
+    Map<Integer, Scope> scopes = SubsetStore.readScopes(connection, minId, maxId);
     return Sql.query(
         connection,
         TABLES,
@@ -93,7 +96,8 @@ public final class TableReader {
               row.getBoolean(3),
               row.getString(4),
               row.getBoolean(5),
-              WriteTraits.read(row));
+              WriteTraits.read(row),
+              scopes.getOrDefault(id, Scope.SHARED));
         },
         minId,
         maxId);

@@ -34,6 +34,25 @@ public final class ChunkReader {
     this.source = source;
   }
 
+  /** The start of a block. {@code chunkOffset} is within the chunk. */
+  public record Position(int chunkIndex, int chunkOffset) {
+    public static final Position START = new Position(0, 0);
+  }
+
+  /** Returns the start of the next block. After the last one, its index is the chunk count. */
+  public Position getPosition() {
+    return chunkOffset < chunk.length
+        ? new Position(nextChunkIndex - 1, chunkOffset)
+        : new Position(nextChunkIndex, 0);
+  }
+
+  /** {@code position} must be the start of a block. */
+  public void seek(Position position) throws SQLException {
+    nextChunkIndex = position.chunkIndex();
+    readNextChunk();
+    chunkOffset = position.chunkOffset();
+  }
+
   /** Receives one block of a segment. */
   @FunctionalInterface
   public interface BlockConsumer<E extends Exception> {
@@ -73,14 +92,7 @@ public final class ChunkReader {
     byte[] bytes = new byte[length];
     for (int offset = 0; offset < length; ) {
       if (chunkOffset == chunk.length) {
-        int index = nextChunkIndex++;
-        List<byte[]> stored =
-            source.hasChunk(index) ? store.readChunk(payloadId, index) : List.of();
-        if (stored.isEmpty()) {
-          throw new MalformedDataException("payload " + payloadId + " has no chunk " + index);
-        }
-        chunk = stored.get(0);
-        chunkOffset = 0;
+        readNextChunk();
       }
       int copiedLength = Math.min(length - offset, chunk.length - chunkOffset);
       System.arraycopy(chunk, chunkOffset, bytes, offset, copiedLength);
@@ -88,5 +100,15 @@ public final class ChunkReader {
       chunkOffset += copiedLength;
     }
     return bytes;
+  }
+
+  private void readNextChunk() throws SQLException {
+    int index = nextChunkIndex++;
+    List<byte[]> stored = source.hasChunk(index) ? store.readChunk(payloadId, index) : List.of();
+    if (stored.isEmpty()) {
+      throw new MalformedDataException("payload " + payloadId + " has no chunk " + index);
+    }
+    chunk = stored.get(0);
+    chunkOffset = 0;
   }
 }

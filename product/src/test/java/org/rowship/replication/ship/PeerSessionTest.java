@@ -27,6 +27,7 @@ class PeerSessionTest {
             null,
             null,
             null,
+            null,
             Ticker.systemTicker());
     PeerSession session =
         new PeerSession(

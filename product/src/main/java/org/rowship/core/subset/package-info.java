@@ -1,0 +1,2 @@
+/** Which keys an office holds. */
+package org.rowship.core.subset;

@@ -1,0 +1,55 @@
+package org.rowship.replication.ship;
+
+import java.util.function.Supplier;
+import org.rowship.core.subset.Subscription;
+import org.rowship.core.subset.TableScopes;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
+
+/** What all links of one office need to know about partial offices. */
+public final class SubsetContext {
+  final Subscription subscription;
+  final Supplier<Topology> topology;
+  final Supplier<? extends TableScopes> scopes;
+  final ScopeIndexCache indexes;
+  final int chunkBytes;
+
+  /**
+   * At a partial office, the other offices' counters that it has and its parent lacked when last
+   * connected.
+   */
+  volatile VersionVector surplus = VersionVector.EMPTY;
+
+  /** The counters of which row recovery has asked this partial office for a snapshot. */
+  volatile VersionVector lostChanges = VersionVector.EMPTY;
+
+  /**
+   * @param subscription the one with which this office's database was installed
+   * @param chunkBytes the size of a filtered payload's chunks
+   */
+  public SubsetContext(
+      Subscription subscription,
+      Supplier<Topology> topology,
+      Supplier<? extends TableScopes> scopes,
+      int chunkBytes) {
+    this.subscription = subscription;
+    this.topology = topology;
+    this.scopes = scopes;
+    this.chunkBytes = chunkBytes;
+    indexes = new ScopeIndexCache(scopes);
+  }
+
+  /** Throws {@link LinkException} unless the peer holds the rows that the membership states. */
+  void checkPeer(int peerId, Subscription stated) {
+    Topology members = topology.get();
+    if (!stated.equals(members.getSubscription(peerId))) {
+      throw new LinkException(
+          "the database of %s has the subscription %s, but the network has %s for it; rebuild that office from an invitation"
+              .formatted(members.getName(peerId), stated, members.getSubscription(peerId)));
+    } else if (stated.isPartial() && subscription.isPartial()) {
+      throw new LinkException(
+          "both this office and %s have a subscription; move the child below an office without one"
+              .formatted(members.getName(peerId)));
+    }
+  }
+}
