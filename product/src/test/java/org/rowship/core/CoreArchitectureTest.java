@@ -35,6 +35,7 @@ class CoreArchitectureTest {
                       "com.google.common.collect",
                       "com.google.common.hash",
                       "com.google.common.math",
+                      "com.google.common.primitives",
                       "com.github.luben.zstd"))
           .and(
               noClasses()

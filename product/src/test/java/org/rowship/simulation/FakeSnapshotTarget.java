@@ -68,6 +68,7 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
     if (logStartAddition != null) {
       context.log().raiseLogStart(logStartAddition);
       context.applied().setHasRows();
+      incoming.recordMerge();
       endMerge(Trace.Event.SNAPSHOT_MERGED);
     } else if ((incoming.isInterrupted() && server.environment.isOneIn(8)) || hasLostChunks()) {
       incoming.abandon();

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.coordination.recovery.PromotionGuard;
+import org.rowship.coordination.recovery.RecoveryStateReader;
+import org.rowship.coordination.recovery.RowRecovery;
 import org.rowship.coordination.recovery.RpcSampleClient;
 import org.rowship.core.route.Route;
 import org.rowship.core.route.RouteStatus;
@@ -175,6 +177,18 @@ final class Engine implements Replication {
         "receipts",
         OfficeContext.REFRESH_INTERVAL,
         new Receipts(this, rpc, office.flusher, peers::getAppliedVersionVector)::run);
+  }
+
+  RowRecovery startRowRecovery(Rpc rpc) {
+    RowRecovery recovery =
+        new RowRecovery(
+            this,
+            new RecoveryStateReader(this, local.subsets().surplus, snapshots.receiver),
+            rpc,
+            apply.applier,
+            office.log);
+    office.tasks.startPeriodic("row-recovery", RowRecovery.INTERVAL, recovery::runPass);
+    return recovery;
   }
 
   OfficeContext getContext() {

@@ -94,6 +94,7 @@ final class Operations implements AutoCloseable {
                     Iterables.concat(
                         serverCheck.getFaults(),
                         office.membership.getWaitObstacles(),
+                        session.describeRowRecovery(),
                         session.describePromotion())),
             tokens::isRetired);
     Merger merger = ConflictWiring.startMerger(office, replication);

@@ -5,6 +5,7 @@ import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.migration.MigrationService;
 import org.rowship.coordination.promotion.PromotionService;
 import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.coordination.recovery.RowRecovery;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.platform.admin.AdminServer;
@@ -19,6 +20,7 @@ final class Session {
 
   private final Engine engine;
   private final Rpc rpc;
+  private final RowRecovery rowRecovery;
 
   private final TokenService tokens;
   private final PromotionService promotion;
@@ -31,6 +33,7 @@ final class Session {
     tokens = engine.getTokenWiring().start(engine, rpc, admin, continuity);
     engine.setCloneHandler(EntropyWiring.startCloneGuard(office, rpc));
     engine.startReceipts(rpc);
+    rowRecovery = engine.startRowRecovery(rpc);
     promotion = PromotionWiring.start(engine, rpc, admin, tokens);
     SetupWiring.startEnrolment(office, engine, rpc, admin);
     ConflictWiring.startSetAside(office, engine, rpc, admin);
@@ -47,6 +50,10 @@ final class Session {
 
   List<String> describePromotion() {
     return promotion.describeProblems();
+  }
+
+  List<String> describeRowRecovery() {
+    return rowRecovery.describeDelays();
   }
 
   BaseGate getBaseGate() {

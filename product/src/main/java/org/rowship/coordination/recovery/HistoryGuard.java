@@ -13,6 +13,7 @@ import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
@@ -330,8 +331,20 @@ public final class HistoryGuard implements HistoryCheck {
 
   private void haltOffice(Halt.Kind kind, String message, int peerId, Mark mark)
       throws SQLException {
-    Halt.Fork fork = new Halt.Fork(officeId, mark.versionVector().filterOffice(officeId));
-    Halt halt = new Halt(kind, message, origin, mark.versionVector(), peerId, fork);
+    int sourceId = peerId;
+    VersionVector delivered = mark.versionVector();
+    Topology topology = office.getTopology();
+    if (topology.isPartial(peerId)) {
+      // A partial office has no copy of what it has acknowledged, and gives no first copy.
+      sourceId =
+          office.getNeighborIds().stream()
+              .filter(id -> !topology.isPartial(id))
+              .findFirst()
+              .orElse(Office.NONE);
+      delivered = delivered.intersect(marks.get(sourceId).versionVector());
+    }
+    Halt.Fork fork = new Halt.Fork(officeId, delivered.filterOffice(officeId));
+    Halt halt = new Halt(kind, message, origin, delivered, sourceId, fork);
     stores.run(store -> store.writeHalt(halt));
     throw halt.toException();
   }

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.subset.PartialVersionVector;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -81,6 +82,14 @@ final class PendingClaims {
       return false;
     }
     refusedAtNanosByPeerId.remove(peerId);
+    // A partial office cannot deliver the disputed IDs, so its link gives way and is compared
+    // later.
+    for (int otherId : admittedPeerIds) {
+      if (isPartial(otherId)
+          && !findDisputedIds(peerId, otherId).subtract(filterDeliverable(otherId)).isEmpty()) {
+        outdatedPeerIds.add(otherId);
+      }
+    }
     admittedPeerIds.add(peerId);
     return true;
   }
@@ -106,14 +115,35 @@ final class PendingClaims {
             .intersect(context.office().getSnapshotVersionVector())
             .subtract(baselines.getBaseline(peerId));
     return !unmerged.filterOffices(id -> id != peerId && claimsByPeerId.containsKey(id)).isEmpty()
-        || Maps.filterKeys(claimsByPeerId, admittedPeerIds::contains).values().stream()
+        || admittedPeerIds.stream()
             .anyMatch(
-                other ->
-                    !missing
-                        .intersect(other.logged())
-                        .filterOrigins(
-                            Sets.union(claims.disputedOrigins(), other.disputedOrigins())::contains)
+                otherId ->
+                    !findDisputedIds(peerId, otherId)
+                        .intersect(filterDeliverable(otherId))
                         .isEmpty());
+  }
+
+  /**
+   * Returns the IDs that this office lacks, that both neighbors claim and that one has not proved.
+   */
+  private VersionVector findDisputedIds(int peerId, int otherId) {
+    Claims claims = claimsByPeerId.get(peerId);
+    Claims other = claimsByPeerId.get(otherId);
+    return claims == null || other == null
+        ? VersionVector.EMPTY
+        : subtractKnown(claims.logged())
+            .intersect(other.logged())
+            .filterOrigins(Sets.union(claims.disputedOrigins(), other.disputedOrigins())::contains);
+  }
+
+  private VersionVector filterDeliverable(int peerId) {
+    Claims claims = claimsByPeerId.get(peerId);
+    VersionVector logged = claims == null ? VersionVector.EMPTY : claims.logged();
+    return isPartial(peerId) ? new PartialVersionVector(peerId, logged).getOwnChanges() : logged;
+  }
+
+  private boolean isPartial(int peerId) {
+    return context.office().getTopology().isPartial(peerId);
   }
 
   private VersionVector collectClaims(int peerId) {

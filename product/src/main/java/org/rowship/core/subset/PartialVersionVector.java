@@ -1,5 +1,6 @@
 package org.rowship.core.subset;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -10,6 +11,7 @@ import org.rowship.core.version.VersionVector;
  */
 public record PartialVersionVector(int officeId, VersionVector claimed) {
   /** Returns the office's own changes, all of which it has. */
+  @JsonIgnore
   public VersionVector getOwnChanges() {
     return claimed.filterOffice(officeId);
   }

@@ -194,7 +194,7 @@ public final class SnapshotSet implements AutoCloseable {
             .toList();
     return partialOffices.isEmpty()
         ? null
-        : Iterables.getOnlyElement(partialOffices).subscription();
+        : requireNonNull(Iterables.getOnlyElement(partialOffices)).subscription();
   }
 
   public List<Problem> getProblems() {

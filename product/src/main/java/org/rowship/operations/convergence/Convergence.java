@@ -230,7 +230,7 @@ public final class Convergence {
       } else {
         includesMerges = false;
         capturedIds.addAll(result.doneIds());
-        target = target.union(result.captured());
+        target = target.union(result.collectClaimedChanges());
         capturedVersions = capturedVersions.merge(result.versions());
         appliedIds.clear();
       }

@@ -91,8 +91,8 @@ public final class LossDetector {
   }
 
   /**
-   * Returns the earlier changes that any active office still has, or null if an office does not
-   * answer.
+   * Returns the earlier changes that any active office still has, and the counters that row
+   * recovery will add, or null if an office does not answer.
    */
   public static @Nullable VersionVector findSurvivingChanges(ProbeService probes)
       throws InterruptedException, AdminException {
@@ -109,7 +109,7 @@ public final class LossDetector {
         onIncomplete.accept(result);
         return null;
       }
-      surviving = surviving.union(result.captured());
+      surviving = surviving.union(result.collectClaimedChanges());
     }
     return surviving;
   }

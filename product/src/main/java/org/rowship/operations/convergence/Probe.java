@@ -22,7 +22,9 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
 
   /**
    * @param captured the union of what the offices had logged after capturing; with a target, the
-   *     head office's merges
+   *     head office's merges. Of a partial office, it has only that office's own changes
+   * @param partialSurplus the other counters of the partial offices, which prove no copy. They
+   *     arrive from an office that has not answered, or by row recovery; null before format 4
    * @param versions the migrations that the offices had before capturing
    * @param activeIds the offices that any of the offices counts as a neighbor
    * @param doneIds the offices that have done the step
@@ -34,6 +36,7 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
    */
   record Result(
       @JsonProperty("sealed") VersionVector captured,
+      @Nullable VersionVector partialSurplus,
       MigrationProgress versions,
       Set<Integer> activeIds,
       Set<Integer> doneIds,
@@ -43,6 +46,11 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
       @Nullable Map<Integer, PartitionedForeignKeys> foreignKeys) {
     Map<Integer, PartitionedForeignKeys> listForeignKeys() {
       return foreignKeys == null ? Map.of() : foreignKeys;
+    }
+
+    /** Returns all that the offices that have answered will have once they have converged. */
+    VersionVector collectClaimedChanges() {
+      return partialSurplus == null ? captured : captured.union(partialSurplus);
     }
 
     Map<Integer, String> listStaleTables() {

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.subset.PartialVersionVector;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.version.FormatVersion;
@@ -173,6 +174,7 @@ public final class ProbeService {
     private final Map<Integer, Call> calls = new HashMap<>();
     private final Set<Integer> answeredIds = new HashSet<>();
     private final VersionVector.Builder captured = new VersionVector.Builder();
+    private final VersionVector.Builder claimed = new VersionVector.Builder();
     private final Set<Integer> activeIds = new HashSet<>();
     private final Set<Integer> doneIds = new HashSet<>();
     private final Set<Integer> repairingIds = new HashSet<>();
@@ -237,7 +239,13 @@ public final class ProbeService {
       } catch (SQLException e) {
         throw AdminException.createUnavailable(String.valueOf(e.getMessage()));
       }
-      if (target == null) {
+      if (target == null && replication.getTopology().isPartial(replication.getOfficeId())) {
+        PartialVersionVector logged =
+            new PartialVersionVector(
+                replication.getOfficeId(), replication.getLoggedVersionVector());
+        captured.add(logged.getOwnChanges());
+        claimed.add(logged.claimed());
+      } else if (target == null) {
         // All of it: this office may hold the only copy of a retired or restored office's changes.
         captured.add(replication.getLoggedVersionVector());
       }
@@ -288,6 +296,7 @@ public final class ProbeService {
       if (call != null && call.result().isDone() && !call.result().isCompletedExceptionally()) {
         Probe.Result result = call.result().join();
         captured.add(result.captured());
+        claimed.add(result.collectClaimedChanges());
         versions = versions.merge(result.versions());
         activeIds.addAll(result.activeIds());
         doneIds.addAll(result.doneIds());
@@ -331,6 +340,7 @@ public final class ProbeService {
       }
       return new Probe.Result(
           captured.build(),
+          claimed.build().subtract(captured.build()),
           versions,
           activeIds,
           doneIds,

@@ -58,7 +58,7 @@ final class Handshake {
               + ", but the database belongs to office "
               + ChangeId.getOfficeId(hello.origin()));
     }
-    local.subsets().checkPeer(peerId, hello.subscription());
+    local.subsets().checkPeer(peerId, hello, local.applied().hasRows());
     local.historyCheck().checkHello(peerId, hello, local.marks().get(peerId));
     return hello;
   }

@@ -1,10 +1,10 @@
 package org.rowship.replication.ship;
 
 import java.util.function.Supplier;
+import org.rowship.core.shipping.Message;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.subset.TableScopes;
 import org.rowship.core.topology.Topology;
-import org.rowship.core.version.VersionVector;
 
 /** What all links of one office need to know about partial offices. */
 public final class SubsetContext {
@@ -14,16 +14,11 @@ public final class SubsetContext {
   final ScopeIndexCache indexes;
   final int chunkBytes;
 
-  /**
-   * At a partial office, the other offices' counters that it has and its parent lacked when last
-   * connected.
-   */
-  volatile VersionVector surplus = VersionVector.EMPTY;
-
-  /** The counters of which row recovery has asked this partial office for a snapshot. */
-  volatile VersionVector lostChanges = VersionVector.EMPTY;
+  public final Surplus surplus = new Surplus();
 
   /**
+   * Creates the context of one session.
+   *
    * @param subscription the one with which this office's database was installed
    * @param chunkBytes the size of a filtered payload's chunks
    */
@@ -39,8 +34,12 @@ public final class SubsetContext {
     indexes = new ScopeIndexCache(scopes);
   }
 
-  /** Throws {@link LinkException} unless the peer holds the rows that the membership states. */
-  void checkPeer(int peerId, Subscription stated) {
+  /**
+   * Throws {@link LinkException} unless the peer has the membership's subscription, and can
+   * replicate with this office.
+   */
+  void checkPeer(int peerId, Message.Hello hello, boolean hasRows) {
+    Subscription stated = hello.subscription();
     Topology members = topology.get();
     if (!stated.equals(members.getSubscription(peerId))) {
       throw new LinkException(
@@ -49,6 +48,12 @@ public final class SubsetContext {
     } else if (stated.isPartial() && subscription.isPartial()) {
       throw new LinkException(
           "both this office and %s have a subscription; move the child below an office without one"
+              .formatted(members.getName(peerId)));
+    } else if (stated.isPartial() && hello.hasRows() && !hasRows) {
+      // The history checks would keep a full neighbor waiting for changes that this peer cannot
+      // deliver yet.
+      throw new LinkException(
+          "%s has a subscription, and is admitted once its parent has its first copy from an office without one"
               .formatted(members.getName(peerId)));
     }
   }

@@ -14,9 +14,10 @@ final class UpwardSnapshots {
   private final LocalOffice local;
   private final int officeId;
   private final Peer peer;
+  private final Surplus surplus;
 
-  /** The lost changes that the last request of the parent may be answered with. */
-  private VersionVector permitted = VersionVector.EMPTY;
+  /** The lost changes that the offers on this link have named. */
+  private VersionVector offeredSurplus = VersionVector.EMPTY;
 
   private @Nullable SnapshotHeader heldHeader;
 
@@ -24,6 +25,7 @@ final class UpwardSnapshots {
     this.local = local;
     this.peer = peer;
     officeId = ChangeId.getOfficeId(local.origin());
+    surplus = local.subsets().surplus;
   }
 
   /**
@@ -31,22 +33,26 @@ final class UpwardSnapshots {
    * log start.
    */
   VersionVector selectOffer(VersionVector withheld, VersionVector parentLogged) {
-    VersionVector surplus =
-        new PartialVersionVector(officeId, local.log().getLogged()).getSurplus(parentLogged);
-    local.subsets().surplus = surplus;
-    if (surplus.isEmpty()) {
+    VersionVector unmerged = local.snapshotReceiver().getUnmergedVersionVector();
+    VersionVector changes = getSurplus(unmerged.union(local.log().getLogged()), parentLogged);
+    surplus.setChanges(changes, !withheld.filterOffice(officeId).isEmpty());
+    if (heldHeader != null
+        && !offeredSurplus.containsAll(getSurplus(heldHeader.covered(), parentLogged))) {
+      // Only a closed link makes the parent give up a snapshot, and take one from another neighbor.
+      throw new LinkException(
+          "this office's snapshot has changes of other offices that the parent lacks; reconnecting without it");
+    } else if (changes.isEmpty()) {
       return withheld;
+    } else if (!surplus.isPermitted() || !local.applied().get().containsAll(changes)) {
+      return VersionVector.EMPTY;
     }
-    return local.subsets().lostChanges.containsAll(surplus)
-            && local.applied().get().containsAll(surplus)
-        ? surplus.union(withheld)
-        : VersionVector.EMPTY;
+    offeredSurplus = offeredSurplus.union(changes);
+    return changes.union(withheld);
   }
 
-  /** Each permission yields one snapshot, since the surplus outlasts its merge. */
+  /** The surplus outlasts the merge of its snapshot, so a permission is used only once. */
   void recordRequest() {
-    permitted = local.subsets().lostChanges;
-    local.subsets().lostChanges = VersionVector.EMPTY;
+    surplus.setPermission(VersionVector.EMPTY);
   }
 
   void holdHeader(SnapshotHeader header) {
@@ -59,12 +65,15 @@ final class UpwardSnapshots {
   @Nullable SnapshotHeader takeDueHeader() {
     SnapshotHeader header = heldHeader;
     if (header == null
-        || !permitted.containsAll(
-            new PartialVersionVector(officeId, header.covered())
-                .getSurplus(peer.applied.union(header.since())))) {
+        || !offeredSurplus.containsAll(
+            getSurplus(header.covered(), peer.applied.union(header.since())))) {
       return null;
     }
     heldHeader = null;
     return header;
+  }
+
+  private VersionVector getSurplus(VersionVector own, VersionVector parentVector) {
+    return new PartialVersionVector(officeId, own).getSurplus(parentVector);
   }
 }

@@ -14,6 +14,7 @@ public final class IncomingSnapshot {
   private int chunkCount;
   private boolean isLinkClosed;
   private boolean isAbandoned;
+  private boolean isMerged;
   private final int firstChunkCount;
   private final Stopwatch sinceStart;
 
@@ -92,6 +93,15 @@ public final class IncomingSnapshot {
     while (!isAbandoned && waitTime.elapsed().compareTo(timeout) < 0) {
       TimeUnit.NANOSECONDS.timedWait(this, timeout.minus(waitTime.elapsed()).toNanos());
     }
+  }
+
+  /** Follows the commit of its merge. */
+  public synchronized void recordMerge() {
+    isMerged = true;
+  }
+
+  synchronized boolean isMerged() {
+    return isMerged;
   }
 
   synchronized boolean isAbandoned() {

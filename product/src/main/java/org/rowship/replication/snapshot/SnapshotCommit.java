@@ -74,7 +74,12 @@ record SnapshotCommit(
     }
     VersionVectorStore.LOG_START.append(connection, getLogStartAddition());
     samples.archiveSamples(connection);
-    ComparisonRequests.requestComparison(connection);
+    if (addition.equals(source.covered())) {
+      ComparisonRequests.requestComparison(connection);
+    } else {
+      // A recovered head can be an ancestor that another partial office has replaced.
+      ComparisonRequests.requestUrgentComparison(connection);
+    }
     // The log cannot replay this transaction, so its commit is flushed.
     Sql.execute(
         connection,

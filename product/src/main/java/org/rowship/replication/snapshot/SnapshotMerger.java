@@ -137,6 +137,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
             source.peerId(),
             Duration.between(startedAt, Instant.now()).toMillis(),
             progress.describeAttempt());
+        snapshot.recordMerge();
         return true;
       } catch (SQLException | MalformedDataException e) {
         // The sender deletes its own copy of a payload that has come back. The next offer resends
@@ -222,7 +223,8 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
           checkNoRepairs(transaction.getConnection());
           step.run(transaction);
         };
-    new SnapshotCommit(context, snapshot, source, samples, checkedStep, true).runExclusively();
+    new SnapshotCommit(context, snapshot, source, source.covered(), samples, checkedStep, true)
+        .runExclusively();
   }
 
   /** An exchange would replace the repaired rows, because the sender claims their IDs. */

@@ -1,7 +1,9 @@
 package org.rowship.replication.snapshot;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,7 @@ public final class SnapshotReceiver {
 
   private final Map<Integer, Transfer> queuedByPeer = new LinkedHashMap<>();
 
+  private final Map<Integer, VersionVector> mergedSurplusByChildId = new HashMap<>();
   private Transfer activeTransfer = new Transfer(VersionVector.EMPTY, null, 0);
 
   private long activeSinceNanos;
@@ -165,7 +168,7 @@ public final class SnapshotReceiver {
     incoming = started;
     incomingPeerId = peerId;
     sender.startRelay(peerId, started);
-    merger = target.startMerge(peerId, started, () -> endMerge(started));
+    merger = target.startMerge(peerId, started, () -> endMerge(peerId, started));
   }
 
   public synchronized void recordClosedLink(int peerId) {
@@ -208,7 +211,18 @@ public final class SnapshotReceiver {
     return Stream.ofNullable(merger == null ? null : merger.getFailure()).toList();
   }
 
-  private synchronized void endMerge(IncomingSnapshot ended) {
+  /**
+   * Returns what the last merged snapshot of each partial child covered beyond the version vector.
+   */
+  public synchronized Map<Integer, VersionVector> getMergedSurpluses() {
+    return Map.copyOf(
+        Maps.transformValues(mergedSurplusByChildId, covered -> covered.subtract(applied.get())));
+  }
+
+  private synchronized void endMerge(int peerId, IncomingSnapshot ended) {
+    if (ended.isMerged() && context.route().get().getConfiguredTree().isPartial(peerId)) {
+      mergedSurplusByChildId.put(peerId, ended.getHeader().covered());
+    }
     if (ended.equals(incoming)) {
       incoming = null;
       merger = null;
