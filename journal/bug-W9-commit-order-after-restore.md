@@ -46,3 +46,37 @@ The order can still break above that limit, and after the restore of a disk snap
 | Keep the gaps open until the neighbors have answered | Their number is unbounded, and each hello and segment would carry them |
 | Omit the closed gaps from the hello | The log and apply would drop the returning changes as known. It needs version vectors that can shrink |
 | Hold the returning changes until the comparison ends | Each such restore would wait for a scan of all tables |
+
+## Release 0.4.0
+
+**A disk snapshot.** The limit of 100,000 gaps now holds for each earlier incarnation, so nothing must recognize a restore. That deleted five functions, two sequences
+and a periodic job. After a plain restart, such a backlog's gaps now stay in the version vectors until the office has caught up; that was not timed.
+`EarlierIncarnationGapIT.keepsGapOfOpenTransactionWithoutSignOfRestore` shows it.
+
+**An undetected clock step.** The row said that only overlapping transactions can swap. That was too kind: A writes at 80 and commits at 100, the clock steps
+back to 90, and B reads A's row, writes at 91 and commits at 92. Nothing proves the step, and B was shipped first. But the order of last writes needs no clock, and B's
+follows A's. So each shortest run of transactions on which the two orders disagree is now one unit. Small units share a segment as transactions do.
+A reader therefore never sees a transaction without one that had committed before its last write, unless a migration or a grant must divide the unit.
+`OutboxRecoveryIT.shipsTransactionsTogetherIfTimestampsContradictWriteOrder` shows it. Joining the whole backlog was rejected: a slot is typically lost under
+millions of changes, and one such transaction makes writers at every office wait.
+
+## What no design removes
+
+**The order without a slot.** A commit's position is only in the WAL, which a lost slot or a dump no longer has. No trigger can record it, because user code runs
+before the commit ([the options](outbox-recovery.md)). "A, then B" and "B, a clock step, then A" leave the same database, and so do both orders in a dump. Joining hides
+that from readers wherever the database shows any doubt. What remains:
+
+- Both orders agree, and a step hides that the later writer committed first. Then each had made its last write before either committed, so neither write depends on the other.
+- A replica trigger gets a unit's transactions one after the other, and a migration or a grant must start a segment. Some order has to be chosen there.
+
+**Over 100,000 gaps.** The backup does not show which unused counter belongs to a transaction that committed later: it looks like the skipped counter of an upsert.
+Only a neighbor knows, and any neighbor may be the one. Until all have answered, the office can do one of three things:
+
+| Choice | Result |
+|---|---|
+| State each gap | The version vectors of all offices grow without bound. Release 0.1.0 did, and ran out of memory at every start |
+| Ship nothing | One offline neighbor stops the office's edits, also after a plain restart, which looks the same |
+| Claim the gaps | The open transaction's rows come by another path than the log |
+
+The agent does the first up to a bound, and then the third. A snapshot in place of anti-entropy would restore the order at this office alone. Its other neighbors have
+taken over the claim, and a version vector cannot shrink without giving up "applied once". Nothing is lost, and `wait` fails until the rows have returned.

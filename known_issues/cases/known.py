@@ -2,8 +2,6 @@
 
 import contextlib
 import re
-import shutil
-import subprocess
 import sys
 import time
 import psycopg2
@@ -43,27 +41,6 @@ def restart_office(cluster, office):
     cluster.run_command("cluster", "start", office)
 
 
-def restore_data_directory(cluster, office, backup_directory):
-    """Replaces the data directory of office, and leaves its processes stopped."""
-    cluster.run_command("cluster", "kill", office)
-    shutil.rmtree(cluster.get_data_directory(office))
-    backup_directory.rename(cluster.get_data_directory(office))
-
-
-def restore_dump(cluster, office, dump):
-    """Restores the script dump into an empty database, and leaves the agent of office stopped."""
-    database = cluster.get_value(office, "SELECT current_database()")
-    stop_agent(cluster, office)
-    require_condition(lambda: not cluster.run_sql(office, "SELECT 1 FROM pg_replication_slots WHERE active"), "an inactive slot")
-    cluster.run_client_program("psql", cluster.urls[office]["admin_url"], "-X", "-d", "template1", "-v", "ON_ERROR_STOP=1",
-                               input_text=f"DROP DATABASE {database} WITH (FORCE); CREATE DATABASE {database};\n\\c {database}\n{dump}")
-
-
-def update_items(cluster, office, value, keys):
-    """Commits one transaction for each key."""
-    cluster.run_sql(office, *[f"UPDATE item SET value = '{value}' WHERE id = {key}" for key in keys])
-
-
 def get_item_value(cluster, office, key):
     return try_get_value(cluster, office, f"SELECT (SELECT value FROM item WHERE id = {key})")
 
@@ -91,57 +68,6 @@ def insert_padding(cluster, office):
     """Writes 12 MB of incompressible data in 6 transactions, because retention deletes at least 4 MB at a time."""
     cluster.run_sql(office, *[f"INSERT INTO item (value) SELECT {build_random_text_sql(8192, f'g + {batch * 500}')} "
                               "FROM generate_series(1, 500) g" for batch in range(6)])
-
-
-def create_base_backup(cluster, office, name):
-    data_directory = cluster.create_server_directory(name)
-    cluster.run_client_program("pg_basebackup", cluster.urls[office]["admin_url"], "-D", data_directory, "--checkpoint=fast", "--no-sync")
-    subprocess.run(["chown", "-R", f"{cluster.server_owner.st_uid}:{cluster.server_owner.st_gid}", data_directory], check=True)
-    return data_directory
-
-
-def run_fragmented_backup(upsert_count):
-    schema = ITEM_SCHEMA + "CREATE TABLE total (id bigint PRIMARY KEY, amount int NOT NULL DEFAULT 0);"
-    with SmallCluster(TWO_OFFICES, schema, ["item", "total"], build_seed_sql(3)) as cluster:
-        stop_agent(cluster, HUB_A)
-        update_items(cluster, HUB_A, "before backup", [3])
-        with cluster.open_connection(HUB_A) as connection:
-            connection.cursor().execute("BEGIN; UPDATE item SET value = 'open in backup' WHERE id = 1")
-            # Each updated row of an upsert leaves a counter gap.
-            cluster.run_sql(HUB_A, *["INSERT INTO total SELECT generate_series(1, 100) ON CONFLICT (id) DO UPDATE SET amount = total.amount + 1"]
-                            * upsert_count)
-            backup_directory = create_base_backup(cluster, HUB_A, "backup")
-            start_agent(cluster, HUB_A)
-            require_condition(lambda: cluster.get_value("head", "SELECT max(amount) FROM total") == upsert_count - 1, "the upserts at head", 120)
-            connection.cursor().execute("COMMIT")
-        cluster.assert_converged()
-        update_items(cluster, HUB_A, "later commit", [2])
-        cluster.assert_converged()
-        stop_agent(cluster, "head")
-        restore_data_directory(cluster, HUB_A, backup_directory)
-        cluster.run_command("cluster", "start", HUB_A)
-        # The restored agent closes the gaps of its earlier incarnation while it is offline.
-        time.sleep(8)
-        start_agent(cluster, "head")
-        state = require_condition(lambda: (values := try_get_value(cluster, HUB_A, "SELECT array_agg(value ORDER BY id) FROM item"))
-                                  and values[1] == "later commit" and values, "the later commit at hub-1", 60)
-        start_time = time.monotonic()
-        is_repaired = poll_condition(lambda: get_item_value(cluster, HUB_A, 1) == "open in backup", 90)
-        assert_true(state[0] == "open in backup", f"hub-1 showed the later commit without the earlier one: {state}; "
-                                                  f"repaired: {is_repaired}, after {time.monotonic() - start_time:.0f} s")
-        return "hub-1 got both commits in order"
-
-
-@register_case
-def check_fragmented_backup_commit_order():
-    """A restored office gets back, in commit order, a transaction that was open in a backup with 105,000 counter gaps."""
-    return run_fragmented_backup(upsert_count=1051)
-
-
-@register_case
-def check_fragmented_backup_commit_order_control():
-    """The same, with 1,000 counter gaps."""
-    return run_fragmented_backup(upsert_count=11)
 
 
 ACQUIRE_FIRST_ITEM_SQL = """CALL rowship.acquire_token('item', '{{"id": 1}}', '{}')""".format

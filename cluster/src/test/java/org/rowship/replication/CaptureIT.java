@@ -243,6 +243,7 @@ class CaptureIT {
     String activeIndex = "SELECT last_value FROM rowship.outbox_index";
     String count =
         "SELECT count(*) FROM rowship.outbox o JOIN item i ON i._origin_counter = o.counter WHERE i.id = 80";
+    Fixtures.waitUntilOutboxTruncated(cluster, "hub-1");
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute("hub-1", insert.formatted(80));
     try (Connection dump = cluster.connectAsAdmin("hub-1")) {

@@ -77,6 +77,30 @@ final class EarlierIncarnationGapIT {
     }
   }
 
+  /** A crash leaves the same state as the restore of a disk snapshot. */
+  @Test
+  void keepsGapOfOpenTransactionWithoutSignOfRestore() throws Exception {
+    try (TestCluster ignored = cluster.start()) {
+      long origin = cluster.queryLong("depot", "SELECT rowship.get_origin()");
+      cluster.kill("depot", ProcessKind.AGENT);
+      cluster.cutLink("depot");
+      cluster.execute("depot", "INSERT INTO item VALUES (-2)");
+      long counter;
+      try (Connection open =
+          Fixtures.beginTransaction(cluster, "depot", "INSERT INTO item VALUES (-1, 7)")) {
+        counter = Fixtures.queryLong(open, "SELECT _counter FROM item WHERE id = -1");
+        cluster.execute("depot", UPSERTS.formatted(100));
+        cluster.kill("depot", ProcessKind.DATABASE);
+      }
+      cluster.start("depot", ProcessKind.BOTH);
+
+      long lastCounter = cluster.queryLong("depot", "SELECT max(_counter) FROM item");
+      Waits.waitUntilAsserted(
+          () -> assertThat(readCounters("depot", origin).contains(lastCounter)).isTrue());
+      assertThat(readCounters("depot", origin).contains(counter)).isFalse();
+    }
+  }
+
   @Test
   void gapsThatTheReleasedBuildStoredCloseAfterTheUpgrade() throws Exception {
     try (TestCluster ignored = cluster.startReleased()) {

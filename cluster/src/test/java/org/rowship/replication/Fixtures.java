@@ -76,6 +76,14 @@ final class Fixtures {
         1);
   }
 
+  /** Waits until no outbox table is large enough to be rotated or truncated. */
+  static void waitUntilOutboxTruncated(TestCluster cluster, String office) {
+    cluster.waitUntilValue(
+        office,
+        "SELECT max(pg_table_size(('rowship.outbox_' || i)::regclass)) < 1 << 20 FROM generate_series(0, 2) i",
+        "t");
+  }
+
   /** Waits until the office has applied exactly these events from their ID range, in this order. */
   static void waitUntilAppliedInOrder(TestCluster cluster, String office, Integer... ids) {
     List<Integer> expected = List.of(ids);

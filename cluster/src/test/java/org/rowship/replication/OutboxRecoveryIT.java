@@ -50,6 +50,34 @@ class OutboxRecoveryIT {
     waitUntilAppliedInOrder(cluster, "head", 13, 12, 11, 14, 10);
   }
 
+  /** The same timestamps result if the import commits first, and the clock then steps back. */
+  @Test
+  void shipsTransactionsTogetherIfTimestampsContradictWriteOrder() throws Exception {
+    cluster.kill(ORIGIN, ProcessKind.AGENT);
+    try (Connection importer =
+        beginTransaction(
+            cluster,
+            ORIGIN,
+            "INSERT INTO item SELECT i, 0, repeat('x', 300)::bytea FROM generate_series(5001, 6500) i")) {
+      cluster.execute(ORIGIN, "INSERT INTO item VALUES (5000)");
+      importer.commit();
+    }
+    BACKUPS.restoreBaseBackup(BACKUPS.createBaseBackup());
+    String rowCount = "SELECT count(*) FROM item WHERE id >= 5000";
+    try (Connection blocker =
+        beginTransaction(cluster, "hub-1", "INSERT INTO item VALUES (6500)")) {
+      cluster.start(ORIGIN, ProcessKind.BOTH);
+      cluster.waitUntilValue("head", rowCount, 1501);
+      cluster.waitUntilValue(
+          "hub-1",
+          "SELECT count(*) > 0 FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted",
+          "t");
+      assertThat(cluster.queryLong("hub-1", rowCount)).isZero();
+      blocker.rollback();
+    }
+    cluster.waitUntilConverged();
+  }
+
   /**
    * The insert draws its counter before the deleter's last write, and then waits for its commit.
    */
@@ -73,7 +101,6 @@ class OutboxRecoveryIT {
     waitUntilAppliedInOrder(cluster, "head", 21, 20, 23, 22);
   }
 
-  /** It writes less than rotates the outbox, because another test needs two empty tables. */
   @Test
   void dumpKeepsEveryChangeOfAChunk() throws Exception {
     cluster.kill(ORIGIN, ProcessKind.AGENT);
@@ -99,6 +126,7 @@ class OutboxRecoveryIT {
   @Test
   void renamedDumpThatWaitsForALockLosesNoChange() throws Exception {
     String insert = "INSERT INTO item VALUES (%d, 0, convert_to(repeat('x', 1100000), 'UTF8'))";
+    Fixtures.waitUntilOutboxTruncated(cluster, ORIGIN);
     cluster.kill(ORIGIN, ProcessKind.AGENT);
     cluster.cutLink(ORIGIN);
     cluster.execute(ORIGIN, insert.formatted(30));

@@ -48,12 +48,9 @@ final class RestoredKeysIT {
     }
   }
 
-  /** Removes the one sign by which a copy of the files differs from a snapshot of the disk. */
   private static void restoreSnapshot(Path copy) throws Exception {
     cluster.restoreDisk("depot", copy);
     cluster.start("depot", DATABASE);
-    cluster.executeAsAdmin(
-        "depot", "SELECT setval('rowship.directory_time', rowship.get_directory_seconds())");
   }
 
   @Test

@@ -8,7 +8,6 @@ import org.rowship.coordination.adoption.DemotedChanges;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.recovery.DatabaseProperties;
 import org.rowship.platform.admin.AdminServer;
-import org.rowship.platform.database.Sql;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.storage.catalog.SequenceModes;
 
@@ -31,10 +30,6 @@ final class SetupWiring {
         });
     office.scheduler.schedule(
         "database-properties", PROPERTY_INTERVAL, DatabaseProperties::synchronizeProperties);
-    office.scheduler.schedule(
-        "directory-time",
-        PROPERTY_INTERVAL,
-        connection -> Sql.call(connection, "SELECT rowship.record_directory_time()"));
     office.scheduler.schedule(
         "sequence-positions", POSITION_INTERVAL, SequenceModes::recordPositions);
     engine.setEnrolmentHandler(

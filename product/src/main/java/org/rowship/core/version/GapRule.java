@@ -13,7 +13,7 @@ public final class GapRule {
   /** An origin with more ranges is fragmented. */
   public static final int MAX_RANGE_COUNT = 4096;
 
-  /** A restored backlog keeps this many gaps open until the office has caught up. */
+  /** An earlier incarnation's backlog keeps this many gaps open until the office has caught up. */
   public static final int MAX_RESTORED_RANGE_COUNT = 100_000;
 
   private static final int KEPT_COUNTER_COUNT = 2 * CounterBlocks.SIZE;

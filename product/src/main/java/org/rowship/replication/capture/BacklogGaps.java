@@ -58,10 +58,9 @@ final class BacklogGaps {
         }
       }
       unused.removeAll(logged.getCounters(backlog.origin));
-      boolean mayHideChanges =
-          !backlog.isCurrent && Sql.queryBoolean(connection, "SELECT rowship.record_restore()");
+      // A restored disk snapshot looks like a restart, so each earlier incarnation counts as restored.
       if (unused.isFragmented(
-          mayHideChanges ? GapRule.MAX_RESTORED_RANGE_COUNT : GapRule.MAX_RANGE_COUNT)) {
+          backlog.isCurrent ? GapRule.MAX_RANGE_COUNT : GapRule.MAX_RESTORED_RANGE_COUNT)) {
         unusedByOrigin.put(backlog.origin, unused);
         if (!backlog.isCurrent) {
           ComparisonRequests.recordClosedGaps(

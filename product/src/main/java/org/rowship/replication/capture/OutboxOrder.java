@@ -6,7 +6,8 @@ package org.rowship.replication.capture;
  *
  * <p>The order of last writes respects every row dependency and needs no clock, but is not the
  * commit order. So it is split into runs, and each run is sorted by commit timestamp. A new run
- * starts only where a timestamp is missing or proves that the clock stepped back.
+ * starts only where a timestamp is missing or proves that the clock stepped back. A step can leave
+ * no proof, so transactions on whose order the two disagree must become visible together.
  */
 public final class OutboxOrder {
   /**
@@ -58,15 +59,16 @@ public final class OutboxOrder {
 
   /**
    * Selects, in order, each outbox row that meets {@code condition}, followed by the last counter
-   * of its transaction, and by whether the order of its origin's transactions is uncertain.
+   * of its transaction, and by whether that must become visible with the next one of its origin.
    */
   static String getRowQuery(String condition) {
     return """
-        SELECT record_send(o) || int8send(last_counter) || boolsend(is_uncertain)
+        SELECT record_send(o) || int8send(last_counter) || boolsend(joins_next)
         FROM rowship.outbox o JOIN (
-          SELECT *, min(run_index) OVER w < max(run_index) OVER w AS is_uncertain FROM (%s) t WINDOW w AS (PARTITION BY origin)
+          SELECT *, min(run_index) OVER w < max(run_index) OVER w OR max(write_index) OVER sorted > row_number() OVER sorted AS joins_next
+          FROM (%1$s) t WINDOW w AS (PARTITION BY origin), sorted AS (ORDER BY %2$s)
         ) t USING (origin, transaction_id)
-        WHERE table_id <> 0 ORDER BY %s, counter
+        WHERE table_id <> 0 ORDER BY %2$s, counter
         """
         .formatted(getTransactionQuery(CHANGES.formatted(condition)), SORT_KEY);
   }

@@ -112,7 +112,7 @@ final class OutboxRecovery {
       throws SQLException, InterruptedException {
     VersionVector captured = log.getLogged();
     ChangeId previousId = ChangeId.NONE;
-    boolean isUncertain = false;
+    boolean joinsNext = false;
     boolean isFlushed = false;
     try (CopyReader reader = new CopyReader(connection, OutboxOrder.getRowQuery(condition))) {
       for (byte[] image = reader.read(); image != null; image = reader.read()) {
@@ -127,26 +127,26 @@ final class OutboxRecovery {
                 change.id().origin(),
                 ByteBuffer.wrap(image).getLong(image.length - Long.BYTES - 1));
         if (!lastId.equals(previousId)) {
-          endTransaction(isUncertain, lastId.origin() != previousId.origin());
+          endTransaction(joinsNext, lastId.origin() != previousId.origin());
           previousId = lastId;
-          isUncertain = image[image.length - 1] != 0;
+          joinsNext = image[image.length - 1] != 0;
         }
         if (!captured.contains(change.id())) {
           assembler.addChange(change);
         }
       }
     }
-    endTransaction(isUncertain, /* endsOrigin= */ true);
+    endTransaction(joinsNext, /* endsOrigin= */ true);
   }
 
-  private void endTransaction(boolean isUncertain, boolean endsOrigin)
+  private void endTransaction(boolean joinsNext, boolean endsOrigin)
       throws SQLException, InterruptedException {
-    if (isUncertain) {
+    if (joinsNext || assembler.hasJoined()) {
       assembler.joinTransaction();
     } else {
       assembler.commitTransaction();
     }
-    if (endsOrigin) {
+    if (endsOrigin || !joinsNext) {
       assembler.appendJoined();
     }
   }

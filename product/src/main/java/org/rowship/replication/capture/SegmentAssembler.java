@@ -92,12 +92,19 @@ final class SegmentAssembler {
       commitLargeTransaction(large);
     } else if (!transaction.isEmpty()) {
       sortSmallTransaction();
-      if (!canShareSegment()) {
-        queueSlots.acquire();
-        appendAfterCommitted(List.of()).thenRun(queueSlots::release);
-      }
-      addCommitted();
+      commitChanges(transaction, transactionBytes, Change.containsMigration(transaction));
+      transaction.clear();
+      transactionBytes = 0;
     }
+  }
+
+  private void commitChanges(List<Change> changes, long byteCount, boolean startsSegment)
+      throws InterruptedException {
+    if (!canShareSegment(changes, byteCount, startsSegment)) {
+      queueSlots.acquire();
+      appendAfterCommitted(List.of()).thenRun(queueSlots::release);
+    }
+    addCommitted(changes, byteCount);
   }
 
   /**
@@ -138,18 +145,18 @@ final class SegmentAssembler {
     return false;
   }
 
-  /** Ends the segment of the joined transactions, if there are any. */
+  boolean hasJoined() {
+    return joinedBlocks != null || !joined.isEmpty();
+  }
+
+  /** Commits the joined transactions as one, if there are any. */
   void appendJoined() throws SQLException, InterruptedException {
     LargeTransaction blocks = joinedBlocks;
     if (blocks != null) {
       blocks.writeBlock(joined);
       appendLargeSegment(blocks, blocks.finish());
     } else if (!joined.isEmpty()) {
-      synchronized (this) {
-        flush();
-        committed.addAll(joined);
-        flush();
-      }
+      commitChanges(joined, joinedBytes, Change.startsSegment(joined));
     }
     joinedBlocks = null;
     joined.clear();
@@ -251,22 +258,21 @@ final class SegmentAssembler {
     return isConstrained ? constraints.getDependencyVector() : DependencyVector.EMPTY;
   }
 
-  private synchronized boolean canShareSegment() {
+  private synchronized boolean canShareSegment(
+      List<Change> changes, long byteCount, boolean startsSegment) {
     return committed.isEmpty()
-        || (committed.get(0).id().origin() == transaction.get(0).id().origin()
-            && committedBytes + transactionBytes <= BlockCodec.TARGET_BYTES
-            && !Change.containsMigration(transaction));
+        || (committed.get(0).id().origin() == changes.get(0).id().origin()
+            && committedBytes + byteCount <= BlockCodec.TARGET_BYTES
+            && !startsSegment);
   }
 
-  private synchronized void addCommitted() {
+  private synchronized void addCommitted(List<Change> changes, long byteCount) {
     if (committed.isEmpty()) {
       // An empty request starts a commit, before which the writer calls flush().
       writer.append(officeId, List.of(), List.of());
     }
-    committed.addAll(transaction);
-    committedBytes += transactionBytes;
-    transaction.clear();
-    transactionBytes = 0;
+    committed.addAll(changes);
+    committedBytes += byteCount;
   }
 
   private void writeLargeBlock() throws InterruptedException {
