@@ -65,3 +65,23 @@ seconds. Large first copies normally use an exchange, which has no such fault.
 A server without `df` had no protection. A merge there now has a declared budget, from which the agent subtracts the WAL written since the
 merge began; that bounds the growth of both the WAL and the tables. The default of 64 MB admits small merges. The cost is that a large
 catch-up at such a server waits for an operator once.
+
+## The first copy that is not frozen (W4)
+
+It had three effects.
+
+**An older `COPY table TO` on a standby returned no rows.** The policies waited only for local transactions. If the server has any sign of a standby, they now stay
+until VACUUM finds the copy visible to all, which a standby delays by its feedback or enforces by ending its older snapshots. The reader gets `55000`.
+`GuardRemovalIT.keepsPoliciesUntilOlderSnapshotOfStandbyHasEnded` shows it. A server without such a sign does not wait for a superuser's transaction, because each
+nightly dump would then block `COPY FROM`. The exchange's check has the same exception.
+
+**With `BYPASSRLS` it returns no rows.** That is the state of its snapshot, and what the same statement returns before the copy. No user code runs for it, and a dump reads that way.
+
+**`COPY FROM` fails until the older transactions end.** That is an error before any change, and no wrong answer. Row security is the only code that can refuse an older
+`COPY table TO`, and PostgreSQL forbids `COPY FROM` under it. So while such a reader exists, one of the two must give way, unless the rows are frozen:
+
+| Case | Why they are not frozen |
+|---|---|
+| `pg_surgery` is missing | Nothing else freezes rows in place. `COPY FREEZE` needs a `TRUNCATE`, which a foreign key forbids |
+| A dump is running | It would get the rows without the version vector that describes them |
+| Over 64 MB | This one is a choice. Freezing needs a rewrite under `ACCESS EXCLUSIVE`, with a second copy on the disk and each index built again. Every such first copy would pay that, and its statements would queue instead of failing, to spare a retry to the few that have both an older transaction and a `COPY FROM`. It was not built or timed |

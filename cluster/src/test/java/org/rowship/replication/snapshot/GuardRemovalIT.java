@@ -1,14 +1,21 @@
 package org.rowship.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.Writer;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.testing.Standby;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** An open transaction keeps the first copy's policies on a table after that copy. */
 class GuardRemovalIT {
@@ -46,5 +53,36 @@ class GuardRemovalIT {
         cluster.waitUntilValue("depot-1", GUARDED_TABLES, table);
       }
     }
+  }
+
+  @Test
+  void keepsPoliciesUntilOlderSnapshotOfStandbyHasEnded() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    String role = cluster.queryString("depot-1", "SELECT relowner::regrole FROM pg_class WHERE oid = 'item'::regclass");
+    try (Connection admin = cluster.connectAsAdmin("depot-1")) {
+      Sql.execute(
+          admin,
+          "SET session_replication_role = replica; UPDATE rowship.local_state SET has_rows = false");
+      FirstCopyGuard.installPolicies(admin);
+      try (Standby standby = Standby.start(cluster, "depot-1");
+          Connection reader = new Database(standby.server().getAdminUrl()).connectWithDefaults()) {
+        Sql.execute(reader, "SET ROLE " + role);
+        Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+        // The first copy commits.
+        Sql.execute(admin, "UPDATE rowship.local_state SET has_rows = true");
+        GuardRemoval removal = new GuardRemoval();
+        for (int attempt = 0; attempt < 10; attempt++) {
+          assertThat(removal.tryRemovePolicies(admin)).isFalse();
+        }
+
+        CopyManager export = reader.unwrap(PGConnection.class).getCopyAPI();
+        assertThatThrownBy(() -> export.copyOut("COPY item TO STDOUT", Writer.nullWriter()))
+            .hasMessageContaining("first copy");
+        Sql.execute(reader, "ROLLBACK");
+        Waits.waitUntilAsserted(() -> assertThat(removal.tryRemovePolicies(admin)).isTrue());
+      }
+    }
+    cluster.start("depot-1", ProcessKind.AGENT);
   }
 }

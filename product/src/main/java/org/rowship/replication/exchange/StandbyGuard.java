@@ -10,14 +10,18 @@ import org.rowship.platform.database.Sql;
  * may have read the old files and released its locks by a rollback to a savepoint. The planner
  * evaluates the expression of a statistics object for each query of its table.
  */
-final class StandbyGuard {
+public final class StandbyGuard {
+  private static final String MAY_HAVE_STANDBY =
+      """
+      SELECT current_setting('archive_mode') <> 'off' OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
+        OR EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND datname IS NULL)
+      """;
+
   private static final String CREATE_CHECKS =
       """
       SELECT format('CREATE STATISTICS IF NOT EXISTS rowship_shadow.%I ON (rowship.refuse_snapshot_before_exchange()) FROM %s',
         'standby_check_' || member::oid, member)
       FROM unnest(?::text[]::regclass[]) member
-      WHERE current_setting('archive_mode') <> 'off' OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
-        OR EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND datname IS NULL)
       """;
 
   private static final String DROP_CHECKS =
@@ -29,7 +33,13 @@ final class StandbyGuard {
    * Runs in the exchange's transaction, and does nothing on a server without signs of a standby.
    */
   static void installChecks(Connection connection, List<String> tableNames) throws SQLException {
-    Sql.executeGenerated(connection, CREATE_CHECKS, (Object) tableNames.toArray(String[]::new));
+    if (mayHaveStandby(connection)) {
+      Sql.executeGenerated(connection, CREATE_CHECKS, (Object) tableNames.toArray(String[]::new));
+    }
+  }
+
+  public static boolean mayHaveStandby(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, MAY_HAVE_STANDBY);
   }
 
   /** Returns the statements that drop the checks. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.exchange.SnapshotHorizon;
+import org.rowship.replication.exchange.StandbyGuard;
 import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.Table;
@@ -18,7 +19,8 @@ import org.rowship.storage.catalog.Table;
  * Removes the {@link FirstCopyGuard} after an in-place first copy. If an MVCC snapshot without that
  * copy remains, here or on a standby, the planner checks replace the policies until it ends. Only a
  * policy can refuse {@code COPY table TO}, so the policies first outlast the local transactions to
- * which they apply.
+ * which they apply. The roles of a standby's transactions are unknown, so beside a standby they
+ * outlast all.
  */
 final class GuardRemoval {
   /** Most older MVCC snapshots end within these attempts. */
@@ -55,7 +57,9 @@ final class GuardRemoval {
     }
     boolean hasOldSnapshot =
         !isRemoved && !SnapshotHorizon.isAllVisible(connection, "rowship.local_state");
-    if (hasOldSnapshot && ++attemptCount <= MAX_DELAYED_ATTEMPT_COUNT) {
+    if (hasOldSnapshot
+        && (++attemptCount <= MAX_DELAYED_ATTEMPT_COUNT
+            || (!tables.isEmpty() && StandbyGuard.mayHaveStandby(connection)))) {
       return false;
     }
     // A table that stays locked must not keep the policies of the later ones.
