@@ -23,6 +23,20 @@ The stamp is computed before the insert waits for a concurrent delete. If the cl
 `RETURNING *` is exempt, because ordinary upserts would fail for a column that they ignore. If the deleting statement itself calls the insert, each retry would fail too. That insert cannot see the deleted row,
 and keeping each deleted row's version in a setting would be quadratic.
 
+**The exemption was withdrawn.** `RETURNING *` gave a wrong number without an error, and so did a PL/pgSQL function's `RETURNING _version`, whose text was not searched. Both now get `40001`.
+The search runs only when capture must correct a row, so no other write pays for it. The cost is the one above: an upsert with `RETURNING *`, which pgJDBC appends for
+generated keys, fails if it has waited for a concurrent delete of its key. The alternative, a read of the table for each such insert, slows them all and still misses an update before the delete.
+
+**What no design removes.** PostgreSQL computes `RETURNING` from the row that the `BEFORE` trigger has stamped, and no user code can change that row between the index insert's wait and the result.
+
+| Statement | Why it cannot be right | Why it cannot be refused |
+|---|---|---|
+| A function that the deleting statement calls | Its snapshot no longer has the row, and the tombstone comes at the end of the delete. Only a record of each deleted row, made at once, would tell; every delete would pay for it | The delete's capture makes the correction, after the function has ended. It cannot know what that returned, and refusing each such insert would break functions that return nothing |
+| An SQL function, or a whole-row expression, beside a concurrent delete | The delete is invisible when the row is stamped | The function's text is not on the call stack. Refusing every correction would fail the plain inserts of Django and Hibernate |
+| The same statement, at `SERIALIZABLE` with `*`, or a protected row over an unprotected one | The lookup takes a predicate lock that fails unrelated writers, and the token guard needs version 1 | A retry fails again, and the text cannot tell the delete's `RETURNING *` from the insert's |
+
+The stored row is always right, and the returned version is below every later one.
+
 ## lastval (D10)
 
 The triggers restored it only for privileged roles, through a function with a `SET` clause and an exception for each row, which cost 12 µs. The code is now inlined, and raises no exception for an ordinary key.

@@ -9,15 +9,6 @@ HEAD, HUB, OTHER_HUB, DEPOT = "head", "hub-1", "hub-2", "depot-1"
 
 
 @register_case
-def check_returning_version_of_replaced_row():
-    """A function's `RETURNING _version` is the stored version if the calling statement deletes the key."""
-    with SmallCluster([HEAD], ITEM_SCHEMA, ["item"], "INSERT INTO item VALUES (1);") as cluster:
-        cluster.run_sql(HEAD, "CREATE FUNCTION insert_item(bigint) RETURNS bigint LANGUAGE sql AS 'INSERT INTO item VALUES ($1) RETURNING _version'")
-        returned_version = cluster.get_value(HEAD, "DELETE FROM item RETURNING insert_item(id)")
-        assert_equal(returned_version, cluster.get_value(HEAD, "SELECT _version FROM item"), "the returned version")
-
-
-@register_case
 def check_trigger_copies_and_cascades():
     """An eviction deletes no local rows although one trigger function both maintains a local copy and cascades."""
     schema = """

@@ -13,8 +13,15 @@ RETURN CASE WHEN starts_with(current_setting('rowship.version_statement', true),
   ELSE set_config('rowship.version_statement',
     timestamptz_send(statement_timestamp())::text || ((current_query() COLLATE "C" ~* '[[:<:]]_version') IS TRUE)::text, true) END LIKE '%true';
 
-CREATE OR REPLACE FUNCTION rowship.returns_version_column() RETURNS boolean LANGUAGE sql
-RETURN current_query() COLLATE "C" ~* '[[:<:]]returning[[:>:]][^;]*[[:<:]]_version[[:>:]]';
+-- Returns whether the client's statement, or one that it has called, returns _version by name or by *. Capture calls it only to correct a row.
+CREATE OR REPLACE FUNCTION rowship.returns_version_column() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  call_stack text;
+BEGIN
+  GET DIAGNOSTICS call_stack = PG_CONTEXT;
+  RETURN concat_ws(';', current_query(), call_stack) COLLATE "C"
+    ~* '[[:<:]]returning[[:>:]]([^;]*[[:<:]]_version[[:>:]]|([^;]*[,.])?[[:space:]]*[*])';
+END $$;
 
 -- Returns whether it has been called before during the client's current statement.
 CREATE OR REPLACE FUNCTION rowship.record_key_update() RETURNS boolean LANGUAGE sql

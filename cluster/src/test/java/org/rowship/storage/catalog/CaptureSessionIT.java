@@ -244,12 +244,25 @@ class CaptureSessionIT {
     }
   }
 
-  @Test
-  void returningFailsInsteadOfGivingAVersionThatAConcurrentWriterHasPassed() throws Exception {
-    String statement = "INSERT INTO scan VALUES (6001) RETURNING _version";
-    try (Connection writer = cluster.connect("head");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO scan VALUES (6001) RETURNING _version",
+        "INSERT INTO scan VALUES (6001) RETURNING *",
+        "INSERT INTO scan VALUES (6001) ON CONFLICT DO NOTHING RETURNING 1 AS one, scan.*",
+        "SELECT pg_temp.insert_deleted_key() AS _version"
+      })
+  void returningFailsInsteadOfGivingAVersionThatAConcurrentWriterHasPassed(String statement)
+      throws Exception {
+    try (Connection writer = cluster.connectAsAdmin("head");
         Connection deleter = cluster.connect("head")) {
-      Sql.execute(deleter, "INSERT INTO scan VALUES (6001)");
+      Sql.execute(
+          writer,
+          """
+          CREATE FUNCTION pg_temp.insert_deleted_key(OUT version bigint) LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO scan VALUES (6001) RETURNING _version INTO version; END'
+          """);
+      Sql.execute(deleter, "INSERT INTO scan VALUES (6001) ON CONFLICT DO NOTHING");
       Sql.execute(
           deleter,
           "BEGIN; UPDATE scan SET name = 'a' WHERE id = 6001; DELETE FROM scan WHERE id = 6001");
@@ -260,7 +273,10 @@ class CaptureSessionIT {
       Sql.execute(deleter, "COMMIT");
 
       assertThatThrownBy(insert::get).cause().extracting("SQLState").isEqualTo("40001");
-      assertThat(Sql.queryLong(writer, statement)).isEqualTo(4);
+      long version = Sql.queryOne(writer, statement, row -> row.getLong("_version"));
+      assertThat(version)
+          .isGreaterThanOrEqualTo(4)
+          .isEqualTo(Sql.queryLong(writer, "SELECT _version FROM scan WHERE id = 6001"));
     }
   }
 
