@@ -165,12 +165,13 @@ class FirstCopyIT {
     try (Connection exporter = cluster.connect("depot-1");
         Connection reader = cluster.connectAsAdmin("depot-1")) {
       Sql.execute(exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-      // Like a standby's transaction, a superuser's does not keep the policies.
+      // A superuser's transaction does not keep the policies. It counts as a dump, so the rows are
+      // not frozen.
       Sql.execute(
           reader,
           "SET ROLE "
               + cluster.queryString("depot-1", "SELECT current_user")
-              + "; SET search_path = public; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+              + "; SET search_path = public; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM pg_extension");
       cluster.start("hub-1", ProcessKind.AGENT);
       Waits.waitUntilAsserted(() -> cluster.execute("depot-1", "TABLE label"));
       cluster.waitUntilConverged();

@@ -59,7 +59,9 @@ class GuardRemovalIT {
   void keepsPoliciesUntilOlderSnapshotOfStandbyHasEnded() throws Exception {
     cluster.waitUntilConverged();
     cluster.kill("depot-1", ProcessKind.AGENT);
-    String role = cluster.queryString("depot-1", "SELECT relowner::regrole FROM pg_class WHERE oid = 'item'::regclass");
+    String role =
+        cluster.queryString(
+            "depot-1", "SELECT relowner::regrole FROM pg_class WHERE oid = 'item'::regclass");
     try (Connection admin = cluster.connectAsAdmin("depot-1")) {
       Sql.execute(
           admin,

@@ -58,7 +58,8 @@ final class BacklogGaps {
         }
       }
       unused.removeAll(logged.getCounters(backlog.origin));
-      // A restored disk snapshot looks like a restart, so each earlier incarnation counts as restored.
+      // A restored disk snapshot looks like a restart, so each earlier incarnation counts as
+      // restored.
       if (unused.isFragmented(
           backlog.isCurrent ? GapRule.MAX_RANGE_COUNT : GapRule.MAX_RESTORED_RANGE_COUNT)) {
         unusedByOrigin.put(backlog.origin, unused);
