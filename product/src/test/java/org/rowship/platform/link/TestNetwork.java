@@ -64,7 +64,7 @@ final class TestNetwork implements AutoCloseable {
             new LinkConfig(officeId, getTlsDirectory(officeId), null, null, 0), fixedTopology));
   }
 
-  private TestOffice addOffice(TestOffice office) {
+  TestOffice addOffice(TestOffice office) {
     offices.add(office);
     return office;
   }
