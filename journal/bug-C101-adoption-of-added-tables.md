@@ -20,3 +20,13 @@ failing migration, and it runs once that object is dropped. That stays open as C
 `CreatedRelations` now reads tokens, so it finds quoted names, and also types, domains, collations and schemas. A history that creates only
 functions, triggers or constraints, or only alters local tables, is still replayed. A function's name does not identify it, and skipping migrations that
 the database lacks would be worse than a replay that fails and names the object.
+
+## The operator declares what the objects do not show (closed)
+
+`join --adopt` no longer falls back to the replay. If the tables match both versions, it needs evidence: a created object that exists means the
+current schema, and one that is missing, with no later statement that could remove it, means the initial one. Otherwise it refuses before it changes
+anything, and asks for `--schema-version`. Reading more kinds of statements would never cover a migration that only inserts local rows, which a
+replay doubles without an error.
+
+A `join` without `--adopt` accepts the option too, but still replays by default: the documented rebuild creates the initial schema, and the database
+has no rows to keep. Test: `AddedTableRowsIT.adoptionAsksForASchemaVersionThatTheTablesDoNotShow`.

@@ -112,6 +112,7 @@ final class OfficeBuilder {
         .joinNetwork(
             CertificateAuthority.open(layout.getAuthorityDirectory())::issueCredentials,
             null,
+            null,
             false);
   }
 

@@ -3,6 +3,7 @@ package org.rowship.app.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -66,20 +67,49 @@ final class AddedTableRowsIT {
     assertAdoption(4, SCHEMA + MIGRATION);
   }
 
+  @Test
+  void adoptionAsksForASchemaVersionThatTheTablesDoNotShow() throws Exception {
+    String function = "CREATE FUNCTION get_fee() RETURNS int RETURN 7;";
+    try (TestCluster network = new TestCluster("head: {id: 1}", "item: {}", SCHEMA).start()) {
+      network.applyMigration(function).assertSuccess();
+      int officeId = 2;
+      for (String version : List.of("current", "initial")) {
+        try (TestDatabase office = new TestDatabase(network, "schema_" + version).create()) {
+          office.execute(SCHEMA + (version.equals("current") ? function : ""));
+          Path invitation = inviteOffice(network, version, officeId++);
+          office
+              .runSetup("join", "--invitation", invitation, "--adopt")
+              .assertFailure("pass --schema-version current");
+          office
+              .runSetup("join", "--invitation", invitation, "--adopt", "--schema-version", version)
+              .assertSuccess();
+          office.startAgent();
+          Waits.waitUntilAsserted(
+              () ->
+                  assertThat(
+                          office.queryStrings(
+                              "SELECT has_rows AND to_regproc('public.get_fee') IS NOT NULL FROM rowship.local_state"))
+                      .containsExactly("t"));
+        }
+      }
+    }
+  }
+
+  private static Path inviteOffice(TestCluster network, String name, int officeId)
+      throws Exception {
+    Path invitation = network.getDirectory().resolve(name + ".invitation");
+    network
+        .runCommand(
+            "office", "invite", name, "--id=" + officeId, "--parent=head", "--output=" + invitation)
+        .assertSuccess();
+    return invitation;
+  }
+
   private static void assertAdoption(int officeId, String schema) throws Exception {
     try (TestDatabase office = new TestDatabase(cluster, "office" + officeId).create()) {
       office.execute(
           schema + "INSERT INTO rate VALUES (1, 'differing'), (%d, 'extra')".formatted(officeId));
-      Path invitation = cluster.getDirectory().resolve(office.name + ".invitation");
-      cluster
-          .runCommand(
-              "office",
-              "invite",
-              office.name,
-              "--id=" + officeId,
-              "--parent=head",
-              "--output=" + invitation)
-          .assertSuccess();
+      Path invitation = inviteOffice(cluster, office.name, officeId);
       office.runSetup("join", "--invitation", invitation, "--adopt").assertSuccess();
       office.startAgent();
       Waits.waitUntilAsserted(

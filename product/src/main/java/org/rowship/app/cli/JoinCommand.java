@@ -16,6 +16,7 @@ import org.rowship.coordination.enrolment.Invitation;
 import org.rowship.coordination.enrolment.Invitee;
 import org.rowship.coordination.enrolment.SchemaTemplate;
 import org.rowship.coordination.membership.MembershipFiles;
+import org.rowship.coordination.migration.SchemaBaseline;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
@@ -86,6 +87,12 @@ final class JoinCommand implements Callable<Integer> {
       names = "--adopt",
       description = "Sets the rows in the tables aside, for 'rowship office adopt' to publish.")
   private boolean adoptsRows;
+
+  @Option(
+      names = "--schema-version",
+      paramLabel = "initial|current",
+      description = "Whether the existing tables have none or all of the network's migrations.")
+  private @Nullable SchemaBaseline baseline;
 
   @Option(
       names = "--wait",
@@ -196,6 +203,6 @@ final class JoinCommand implements Callable<Integer> {
     setup.prepareServer(DumpRestorer.findReachableDatabase(target.getDatabase()), System.out);
     return keepsDatabase
         ? target.replaceCredentials(credentials, schema)
-        : target.joinNetwork(credentials, schema, adoptsRows);
+        : target.joinNetwork(credentials, schema, baseline, adoptsRows);
   }
 }

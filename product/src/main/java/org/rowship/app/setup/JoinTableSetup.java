@@ -3,11 +3,13 @@ package org.rowship.app.setup;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.coordination.enrolment.SchemaDump;
 import org.rowship.coordination.enrolment.SchemaTemplate;
+import org.rowship.coordination.migration.SchemaBaseline;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
@@ -37,35 +39,65 @@ public record JoinTableSetup(
     boolean adoptsRows,
     Consumer<String> notices)
     implements Installer.TableSetup {
-  /** Decides from which version of the schema the office starts, or names each difference. */
+  /**
+   * Decides from which version of the schema the office starts, or names each difference.
+   *
+   * @param baseline null unless the operator has declared it
+   */
   static JoinTableSetup planSetup(
       Connection connection,
       List<TableConfig> initialTables,
       @Nullable SchemaTemplate template,
+      @Nullable SchemaBaseline baseline,
       boolean adoptsRows,
       Consumer<String> notices)
       throws SQLException {
     String modes = template == null ? null : template.sequenceModes();
     JoinTableSetup replay = new JoinTableSetup(initialTables, null, modes, adoptsRows, notices);
     if (template == null) {
+      if (baseline == SchemaBaseline.CURRENT) {
+        throw new IllegalArgumentException(
+            "--schema-version current needs --invitation or --schema");
+      }
       return replay;
     } else if (template.dump() != null && lacksTables(connection, template)) {
       return new JoinTableSetup(List.of(), template, modes, adoptsRows, notices);
     }
     SchemaDescription initial = template.initialDescription();
-    // Without a description, only empty tables are left to the check in each migration.
-    if (initial == null
-        ? !adoptsRows
-        : findDifferences(connection, initialTables, initial).isEmpty()) {
-      // The current schema has the initial tables too if the migrations have only added relations.
-      if (!template.hasCreatedRelation(connection)
-          || !findDifferences(connection, template.listUserTables(), template.description())
-              .isEmpty()) {
-        return replay;
-      }
+    if (baseline == null) {
+      baseline = selectBaseline(connection, initialTables, template, adoptsRows);
+    } else if (baseline == SchemaBaseline.INITIAL && initial != null) {
+      requireSchema(connection, initialTables, initial);
+    }
+    if (baseline == SchemaBaseline.INITIAL) {
+      return replay;
     }
     requireCurrentSchema(connection, template);
     return new JoinTableSetup(template.listUserTables(), template, modes, adoptsRows, notices);
+  }
+
+  private static SchemaBaseline selectBaseline(
+      Connection connection,
+      List<TableConfig> initialTables,
+      SchemaTemplate template,
+      boolean adoptsRows)
+      throws SQLException {
+    SchemaDescription initial = template.initialDescription();
+    // Without a description, only empty tables are left to the check in each migration.
+    if (initial == null
+        ? adoptsRows
+        : !findDifferences(connection, initialTables, initial).isEmpty()) {
+      return SchemaBaseline.CURRENT;
+    } else if (!findDifferences(connection, template.listUserTables(), template.description())
+        .isEmpty()) {
+      return SchemaBaseline.INITIAL;
+    }
+    Optional<SchemaBaseline> inferred = template.inferBaseline(connection);
+    if (inferred.isEmpty() && adoptsRows) {
+      throw new IllegalArgumentException(
+          "the tables do not show whether this database already has the migrations that 'rowship schema list' names at the head office; pass --schema-version current if it has all of them, or --schema-version initial if it has none");
+    }
+    return inferred.orElse(SchemaBaseline.INITIAL);
   }
 
   static boolean lacksTables(Connection connection, SchemaTemplate template) throws SQLException {
@@ -119,8 +151,13 @@ public record JoinTableSetup(
 
   private static void requireCurrentSchema(Connection connection, SchemaTemplate template)
       throws SQLException {
-    List<String> differences =
-        findDifferences(connection, template.listUserTables(), template.description());
+    requireSchema(connection, template.listUserTables(), template.description());
+  }
+
+  private static void requireSchema(
+      Connection connection, List<TableConfig> tables, SchemaDescription expected)
+      throws SQLException {
+    List<String> differences = findDifferences(connection, tables, expected);
     if (!differences.isEmpty()) {
       throw new IllegalArgumentException(
           "the schema differs from the network's; correct it, or name a database that does not exist yet:\n"

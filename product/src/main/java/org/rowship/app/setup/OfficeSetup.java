@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.enrolment.SchemaTemplate;
 import org.rowship.coordination.membership.MembershipFiles;
+import org.rowship.coordination.migration.SchemaBaseline;
 import org.rowship.coordination.recovery.LocationGuard;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
@@ -67,9 +68,13 @@ public record OfficeSetup(
    * Adds or rebuilds an office. Its agent then fetches the rows.
    *
    * @param template creates the database and the tables if it has a dump and they are missing
+   * @param baseline null unless the operator has declared it
    */
   public OfficeDirectory joinNetwork(
-      CredentialSource credentials, @Nullable SchemaTemplate template, boolean adoptsRows)
+      CredentialSource credentials,
+      @Nullable SchemaTemplate template,
+      @Nullable SchemaBaseline baseline,
+      boolean adoptsRows)
       throws IOException, SQLException {
     checkDirectory(directory, settings.name());
     if (template != null && template.dump() != null) {
@@ -78,7 +83,8 @@ public record OfficeSetup(
     JoinTableSetup tables;
     try (Connection connection = getDatabase().connect()) {
       tables =
-          JoinTableSetup.planSetup(connection, network.tables(), template, adoptsRows, notices);
+          JoinTableSetup.planSetup(
+              connection, network.tables(), template, baseline, adoptsRows, notices);
     }
     Database login =
         createInstaller().install(tables, network.topology().getSubscription(settings.id()));

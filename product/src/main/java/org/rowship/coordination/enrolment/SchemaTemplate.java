@@ -8,9 +8,11 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.coordination.migration.CreatedRelations;
+import org.rowship.coordination.migration.SchemaBaseline;
 import org.rowship.core.topology.OfficeRow;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
@@ -105,9 +107,9 @@ public record SchemaTemplate(
     return TableEntry.filterUserTables(tables);
   }
 
-  /** Returns whether a replay of the migrations would fail for a relation that already exists. */
-  public boolean hasCreatedRelation(Connection connection) throws SQLException {
-    return CreatedRelations.hasCreatedRelation(
+  /** Returns nothing unless the objects that the migrations create show the database's version. */
+  public Optional<SchemaBaseline> inferBaseline(Connection connection) throws SQLException {
+    return CreatedRelations.inferBaseline(
         connection, history.getOrDefault(MIGRATION_TABLE, NO_ROWS));
   }
 

@@ -2,9 +2,12 @@ package org.rowship.coordination.migration;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlTokens;
@@ -25,16 +28,23 @@ public final class CreatedRelations {
   /** A function is not among them, because its name does not identify it. */
   private static final String KINDS = "table|index|view|sequence|type|domain|collation|schema";
 
+  /** After a statement with one of these, the current schema can lack an earlier object too. */
+  private static final Set<String> REMOVING_KEYWORDS =
+      Set.of("drop", "rename", "schema", "constraint", "do");
+
+  private record CreatedObject(String kind, String schemaName, String name) {}
+
   private CreatedRelations() {}
 
   /**
-   * Returns whether a migration creates an object that exists, and that no earlier statement names.
+   * Looks up the objects that the migrations create. Returns nothing if none of them decides it.
    *
    * @param migrationRows the rows of {@code rowship.migration} as a JSON array
    */
-  public static boolean hasCreatedRelation(Connection connection, String migrationRows)
+  public static Optional<SchemaBaseline> inferBaseline(Connection connection, String migrationRows)
       throws SQLException {
     Set<String> earlierNames = new HashSet<>();
+    boolean lacksObject = false;
     for (String script :
         Sql.query(
             connection,
@@ -43,31 +53,42 @@ public final class CreatedRelations {
             migrationRows)) {
       for (String statement : SqlTokens.splitScript(script)) {
         SqlTokens tokens = new SqlTokens(statement);
-        if (createsExistingObject(connection, tokens, earlierNames)) {
-          return true;
+        CreatedObject created = findCreatedObject(tokens);
+        if (created != null && !earlierNames.contains(created.name())) {
+          if (Sql.queryBoolean(
+              connection, HAS_OBJECT, created.kind(), created.schemaName(), created.name())) {
+            return Optional.of(SchemaBaseline.CURRENT);
+          }
+          lacksObject |= !script.contains("search_path");
+        } else if (!Collections.disjoint(tokens.listValues(), REMOVING_KEYWORDS)) {
+          lacksObject = false;
         }
         earlierNames.addAll(tokens.listValues());
         earlierNames.addAll(List.of(ScriptText.listNames(statement)));
       }
     }
-    return false;
+    // Without any statement, running the migrations changes nothing twice.
+    return lacksObject || earlierNames.isEmpty()
+        ? Optional.of(SchemaBaseline.INITIAL)
+        : Optional.empty();
   }
 
-  private static boolean createsExistingObject(
-      Connection connection, SqlTokens statement, Set<String> earlierNames) throws SQLException {
+  private static @Nullable CreatedObject findCreatedObject(SqlTokens statement) {
     int kindIndex = statement.matches(1, "unique|materialized|unlogged") ? 2 : 1;
     boolean isQualified = statement.matches(kindIndex + 2, ".");
     int nameIndex = kindIndex + (isQualified ? 3 : 1);
-    return statement.matches(0, "create")
-        && statement.matches(kindIndex, KINDS)
-        && statement.isName(nameIndex)
-        && !statement.matches(nameIndex, "if|on")
-        && !earlierNames.contains(statement.getValue(nameIndex))
-        && Sql.queryBoolean(
-            connection,
-            HAS_OBJECT,
-            statement.getValue(kindIndex),
-            isQualified ? statement.getValue(kindIndex + 1) : "public",
-            statement.getValue(nameIndex));
+    if (!statement.matches(0, "create")
+        || !statement.matches(kindIndex, KINDS)
+        || !statement.isName(nameIndex)
+        || statement.matches(nameIndex, "if|on")) {
+      return null;
+    }
+    // An index is in its table's schema.
+    int tableIndex = nameIndex + (statement.matches(nameIndex + 2, "only") ? 3 : 2);
+    int schemaIndex = statement.matches(kindIndex, "index") ? tableIndex : kindIndex + 1;
+    return new CreatedObject(
+        statement.getValue(kindIndex),
+        statement.matches(schemaIndex + 1, ".") ? statement.getValue(schemaIndex) : "public",
+        statement.getValue(nameIndex));
   }
 }
