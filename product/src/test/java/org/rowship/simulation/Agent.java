@@ -14,6 +14,7 @@ import org.rowship.core.conflict.MergeBarrier;
 import org.rowship.core.route.Route;
 import org.rowship.core.route.RouteTable;
 import org.rowship.core.token.ContinuityProof;
+import org.rowship.core.token.LinkPeers;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
@@ -283,5 +284,10 @@ final class Agent implements OfficeProgress {
   @Override
   public List<Integer> getConnectedIds() {
     return peers.getConnectedIds();
+  }
+
+  @Override
+  public LinkPeers getLinkPeers() {
+    return peers.getLinkPeers();
   }
 }

@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 class FailoverSimulationTest {
   private static final long FIRST_SEED = Long.getLong("rowship.simulation.seed", 0);
   private static final int RUN_COUNT = Integer.getInteger("rowship.simulation.runs", 1000);
-  private static final Set<Promise> PROMISES =
-      EnumSet.complementOf(EnumSet.of(Promise.TOKEN_SUSPENSION));
+  private static final Set<Promise> PROMISES = EnumSet.allOf(Promise.class);
 
   @Test
   void allPromisesHoldOnAnyMixOfRoutes() {

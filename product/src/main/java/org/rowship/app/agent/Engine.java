@@ -22,6 +22,7 @@ import org.rowship.core.route.Route;
 import org.rowship.core.route.RouteStatus;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Mark;
+import org.rowship.core.token.LinkPeers;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Promotions;
 import org.rowship.core.topology.Topology;
@@ -348,6 +349,11 @@ final class Engine implements Replication {
   @Override
   public List<Integer> getConnectedIds() {
     return peers.getConnectedIds();
+  }
+
+  @Override
+  public LinkPeers getLinkPeers() {
+    return peers.getLinkPeers();
   }
 
   @Override

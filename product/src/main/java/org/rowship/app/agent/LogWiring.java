@@ -3,11 +3,14 @@ package org.rowship.app.agent;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.rowship.coordination.membership.RetirementRepair;
 import org.rowship.coordination.recovery.PostgresHistoryStore;
 import org.rowship.coordination.recovery.SampleArchive;
 import org.rowship.core.route.Route;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ActiveSettings;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
@@ -100,9 +103,25 @@ final class LogWiring {
         RETENTION_INTERVAL,
         connection -> {
           connection.setAutoCommit(false);
-          List<Integer> neighborIds = office.topology.get().getNeighborIds(office.officeId);
+          List<Integer> neighborIds = office.routes.get().getAllNeighborIds();
           peers.refreshBacklogAges(connection);
-          retention.run(connection, neighborIds);
+          retention.run(connection, neighborIds, getIdleVersionVectors(office, neighborIds));
         });
+  }
+
+  /**
+   * Omits an office that has not connected since the agent started. A firewall may block that
+   * connection for good, which must not keep the log at its maximum size.
+   */
+  private static Map<Integer, VersionVector> getIdleVersionVectors(
+      OfficeContext office, List<Integer> neighborIds) {
+    Map<Integer, VersionVector> flushedByPeerId = new HashMap<>();
+    for (int peerId : office.topology.get().getCandidateNeighborIds(office.officeId)) {
+      VersionVector flushed = office.routes.getFlushedVersionVector(peerId);
+      if (flushed != null && !neighborIds.contains(peerId)) {
+        flushedByPeerId.put(peerId, flushed);
+      }
+    }
+    return flushedByPeerId;
   }
 }

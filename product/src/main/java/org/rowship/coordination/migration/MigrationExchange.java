@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -63,8 +64,13 @@ final class MigrationExchange {
 
   synchronized void sendOffers(Connection connection) throws SQLException {
     int lastVersion = MigrationStore.readLastVersion(connection);
-    // The head office awaits the versions of its children, also of those that use a fallback.
-    for (int neighborId : replication.getRoute().getAllNeighborIds()) {
+    Set<Integer> neighborIds = new LinkedHashSet<>(replication.getRoute().getAllNeighborIds());
+    if (replication.isHeadOffice()) {
+      // MigrationIssuer awaits the version of each office that can have had a link to it.
+      neighborIds.addAll(
+          replication.getTopology().getCandidateNeighborIds(replication.getOfficeId()));
+    }
+    for (int neighborId : neighborIds) {
       CompletableFuture<Reply> call = callsByNeighbor.get(neighborId);
       if (call != null && !call.isDone()) {
         // A broken link has dropped the request or its reply.

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ApplicationSettings;
@@ -33,12 +34,6 @@ public final class MigrationIssuer {
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
-
-  private static final String UNSYNCED_NEIGHBORS =
-      """
-      SELECT name FROM rowship.office o WHERE parent_id = rowship.get_office_id() AND NOT retired AND NOT EXISTS (
-        SELECT FROM rowship.migration_sync s WHERE s.neighbor_id = o.id AND s.origin = rowship.get_origin())
-      """;
 
   /** A table's row type is written when the table is created or renamed. */
   private static final String NEW_LOCAL_TABLES =
@@ -197,6 +192,18 @@ public final class MigrationIssuer {
     OfficeTable.checkNotReplaced(connection);
   }
 
+  private static List<String> readUnsyncedNames(Connection connection) throws SQLException {
+    List<Integer> syncedIds =
+        Sql.queryInts(
+            connection,
+            "SELECT neighbor_id FROM rowship.migration_sync WHERE origin = rowship.get_origin()");
+    Topology topology = OfficeTable.readTopology(connection).orElse(new Topology(List.of()));
+    return topology.getCandidateNeighborIds(LocalState.readOfficeId(connection)).stream()
+        .filter(id -> !syncedIds.contains(id))
+        .map(topology::getName)
+        .toList();
+  }
+
   /**
    * A restored head office could otherwise give a second migration the version of a forgotten one.
    */
@@ -204,7 +211,7 @@ public final class MigrationIssuer {
     for (Deadline deadline = Deadline.after(SYNC_TIMEOUT);
         !options.assumesCurrent();
         Thread.sleep(RETRY_DELAY.toMillis())) {
-      List<String> names = Sql.queryStrings(connection, UNSYNCED_NEIGHBORS);
+      List<String> names = readUnsyncedNames(connection);
       if (names.isEmpty()) {
         return;
       } else if (deadline.isExpired()) {

@@ -1,11 +1,13 @@
 package org.rowship.coordination.token;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -44,7 +46,10 @@ final class RecoveryCheck {
     this.reportRequester = reportRequester;
     this.localReport = localReport;
     this.ticker = ticker;
-    ownChanges = new OwnChangeReport(VersionVector.EMPTY, Set.copyOf(office.getNeighborIds()));
+    ownChanges =
+        new OwnChangeReport(
+            VersionVector.EMPTY,
+            Set.copyOf(office.getTopology().getCandidateNeighborIds(office.getOfficeId())));
   }
 
   /** Returns the result as of the last {@link #readProgress}. */
@@ -58,8 +63,8 @@ final class RecoveryCheck {
     VersionVector applied = office.getAppliedVersionVector();
     RecoveryScope scope = new RecoveryScope(store.readTopology().orElseThrow(), store.readMoves());
     synchronized (this) {
-      Map<Integer, RecoveryReport> known = new HashMap<>(reports.getReports());
-      known.put(office.getOfficeId(), localReport.get());
+      Map<Integer, RecoveryReport> known =
+          reports.getReportsWith(office.getOfficeId(), localReport.get());
       requiredIds = scope.findRequiredIds(office.getOfficeId(), known);
       sendDueRequests();
       ownChanges = scope.collectOwnChanges(office.getOfficeId(), known, ownChanges.changes());
@@ -69,22 +74,24 @@ final class RecoveryCheck {
 
   /** An office that has answered is asked again too, since it can restart or resume. */
   private void sendDueRequests() {
-    for (int officeId : requiredIds) {
+    for (int officeId : new TreeSet<>(Sets.union(requiredIds, reports.getStalePeerIds()))) {
       long nowNanos = ticker.read();
       Long previousNanos = requestedAtNanos.get(officeId);
       if (previousNanos == null || nowNanos - previousNanos >= REQUEST_INTERVAL.toNanos()) {
         requestedAtNanos.put(officeId, nowNanos);
-        int generation = reports.getGeneration();
+        RecoveryReports.Request request =
+            reports.createRequest(office.getOfficeId(), localReport.get());
         reportRequester
             .apply(officeId)
-            .thenAccept(report -> recordReport(officeId, generation, report));
+            .thenAccept(report -> recordReport(officeId, request, report));
       }
     }
   }
 
-  private synchronized void recordReport(int officeId, int generation, RecoveryReport report) {
+  private synchronized void recordReport(
+      int officeId, RecoveryReports.Request request, RecoveryReport report) {
     int previousGeneration = reports.getGeneration();
-    reports.recordReport(officeId, generation, report);
+    reports.recordAnswer(officeId, request, report);
     if (previousGeneration != reports.getGeneration()) {
       // The obsolete requests are replaced without waiting for REQUEST_INTERVAL.
       requestedAtNanos.clear();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.FallbackRow;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
 import org.rowship.replication.progress.OfficeProgress;
@@ -25,7 +26,10 @@ final class SettledMoves {
     return initialIds;
   }
 
-  /** Stores the known moves once the links that they ended are closed. Needs resumed tokens. */
+  /**
+   * Stores the known moves and replaced fallbacks once the links that they ended are closed. Needs
+   * resumed tokens.
+   */
   void storeMoves(ResumptionStore store) throws SQLException {
     Topology topology = office.getTopology();
     if (topology.equals(settledTopology)) {
@@ -33,9 +37,16 @@ final class SettledMoves {
     }
     List<OfficeMove> moves = store.readMoves();
     if (store.readTopology().equals(Optional.of(topology))
-        && topology.getNeighborIds(office.getOfficeId()).containsAll(office.getConnectedIds())) {
+        && topology
+            .getCandidateNeighborIds(office.getOfficeId())
+            .containsAll(office.getLinkPeers().openIds())) {
       for (OfficeMove move : moves) {
         store.writeSettledMoveId(move.id());
+      }
+      for (FallbackRow row : topology.fallbacks().getRows()) {
+        if (topology.fallbacks().isReplaced(row)) {
+          store.writeSettledMoveId(row.id());
+        }
       }
       settledTopology = topology;
     }

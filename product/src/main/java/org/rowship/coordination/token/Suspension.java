@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.rowship.core.token.ContinuityProof;
+import org.rowship.core.token.LinkPeers;
 import org.rowship.core.token.OwnChangeReport;
 import org.rowship.core.token.RecoveryProgress;
 import org.rowship.core.token.RecoveryReport;
@@ -69,11 +70,13 @@ public final class Suspension {
 
   /** The version vector is read last, so that it includes all that a resumption has recovered. */
   public RecoveryReport createReport() {
+    LinkPeers links = office.getLinkPeers();
     return new RecoveryReport(
         sessionId,
         state == ResumptionState.CAUGHT_UP,
         settledMoves.getInitialIds(),
-        office.getSeenVersionVector());
+        office.getSeenVersionVector(),
+        links);
   }
 
   /** Resumes the tokens once no office is pending, and notices {@code office vouch}. */

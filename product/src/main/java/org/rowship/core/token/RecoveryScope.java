@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.rowship.core.topology.FallbackRow;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
@@ -16,9 +17,10 @@ import org.rowship.core.version.VersionVector;
 
 /**
  * Finds the offices that can have a change which a suspended office's disk has lost. Such a change
- * left over a current or former link, and a resumed office has every change that it ever received.
- * So the search follows links until it meets resumed offices. It also starts at the head office,
- * because no other office can state that the list of moves is complete.
+ * left over a current or former link, which includes each pair of an office and a fallback because
+ * an old disk has forgotten which were used. And a resumed office has every change that it ever
+ * received. So the search follows links until it meets resumed offices. It also starts at the head
+ * office, because no other office can state that the list of moves is complete.
  */
 public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
   /**
@@ -117,6 +119,26 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
         }
       }
     }
+    linkedIds.addAll(findFallbackLinkedIds(officeId, settledMoveIds));
+    return linkedIds;
+  }
+
+  /** A pair ends when its row is replaced, or when one of its offices is retired. */
+  private Set<Integer> findFallbackLinkedIds(int officeId, Set<Long> settledIds) {
+    Set<Integer> linkedIds = new HashSet<>();
+    for (FallbackRow row : topology.fallbacks().getRows()) {
+      if (settledIds.contains(row.id()) && topology.fallbacks().isReplaced(row)) {
+        continue;
+      }
+      if (row.officeId() == officeId) {
+        linkedIds.addAll(row.fallbackIds());
+      } else if (row.fallbackIds().contains(officeId)) {
+        linkedIds.add(row.officeId());
+      }
+    }
+    moves.stream()
+        .filter(move -> move.newParentId() == Office.NONE && settledIds.contains(move.id()))
+        .forEach(retirement -> linkedIds.remove(retirement.officeId()));
     return linkedIds;
   }
 }

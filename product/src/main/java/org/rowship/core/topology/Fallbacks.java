@@ -36,6 +36,10 @@ public final class Fallbacks {
     return row == null ? FallbackRow.ofDefault(officeId) : row;
   }
 
+  public boolean isReplaced(FallbackRow row) {
+    return !row.equals(getCurrentRow(row.officeId()));
+  }
+
   public Fallbacks addRows(Collection<FallbackRow> newRows) {
     return new Fallbacks(Stream.concat(rows.stream(), newRows.stream()).toList());
   }

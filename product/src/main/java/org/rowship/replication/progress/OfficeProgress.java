@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rowship.core.route.Route;
+import org.rowship.core.token.LinkPeers;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
@@ -56,6 +57,10 @@ public interface OfficeProgress {
   /** Returns whether the first link of the route to {@code officeId} is open. */
   default boolean hasLinkToward(int officeId) {
     return getConnectedIds().contains(getRoute().getNextHopId(officeId));
+  }
+
+  default LinkPeers getLinkPeers() {
+    return new LinkPeers(Set.copyOf(getConnectedIds()), Set.copyOf(getConnectedIds()));
   }
 
   default boolean isHeadOffice() {

@@ -40,6 +40,11 @@ final class Peer {
   /** The large transaction that each channel is sending on the current link. */
   final Map<Integer, TransactionProgress> largeTransactions = new ConcurrentHashMap<>();
 
+  boolean canAddToLog() {
+    PeerSession current = session;
+    return current != null && current.canAddToLog();
+  }
+
   boolean isConnected() {
     PeerSession current = session;
     return current != null && current.isOpen();

@@ -74,6 +74,7 @@ public final class PeerSession implements LinkListener {
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean isClosed;
   private volatile boolean hasReceivedFrame;
+  private volatile boolean isLogComplete;
 
   private @Nullable Handlers handlers;
   private @Nullable Shipper shipper;
@@ -111,6 +112,11 @@ public final class PeerSession implements LinkListener {
 
   boolean isOpen() {
     return !isClosed;
+  }
+
+  /** Returns true until the log has all that this link and the earlier ones have delivered. */
+  boolean canAddToLog() {
+    return !isLogComplete;
   }
 
   @Override
@@ -226,6 +232,7 @@ public final class PeerSession implements LinkListener {
       isClosed = true;
       local.log().unsubscribe(signal);
       local.historyCheck().recordClosedLink(link.getPeerId());
+      requestLogBarrier().thenRun(() -> isLogComplete = true);
       ended.countDown();
     }
   }

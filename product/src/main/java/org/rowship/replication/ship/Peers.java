@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import com.google.common.collect.Maps;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -19,6 +21,7 @@ import org.rowship.core.route.Route;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.token.LinkPeers;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -145,6 +148,12 @@ public final class Peers implements LinkAcceptor {
 
   public List<Integer> getConnectedIds() {
     return peers.keySet().stream().filter(peerId -> getPeer(peerId).isConnected()).toList();
+  }
+
+  public LinkPeers getLinkPeers() {
+    return new LinkPeers(
+        Set.copyOf(Maps.filterValues(peers, Peer::canAddToLog).keySet()),
+        Set.copyOf(Maps.filterValues(peers, peer -> peer.logged != null).keySet()));
   }
 
   /** {@code linkErrors} gives the reason why no link to a peer could be opened. */

@@ -12,6 +12,7 @@ import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.IdlePeerPositions;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 
@@ -82,6 +83,7 @@ public final class LogRetention {
   private final Marks marks;
   private final Listener listener;
   private final Map<Integer, Long> deletedPositions = new HashMap<>();
+  private final IdlePeerPositions idlePositions = new IdlePeerPositions();
   private long runCount;
 
   public LogRetention(int officeId, SegmentLog log, Marks marks, Listener listener) {
@@ -109,10 +111,17 @@ public final class LogRetention {
         officeId);
   }
 
-  /** Runs one pass and commits it. */
-  public void run(Connection connection, List<Integer> neighborIds) throws SQLException {
+  /**
+   * Runs one pass and commits it.
+   *
+   * @param idleFlushed what each office has that could become a neighbor by a failover
+   */
+  public void run(
+      Connection connection, List<Integer> neighborIds, Map<Integer, VersionVector> idleFlushed)
+      throws SQLException {
     Map<Integer, Mark> storedMarks = marks.storeMarks(connection);
     Map<Integer, ChannelPosition> channelEnds = log.getChannelEnds();
+    idlePositions.updatePositions(new Mark(channelEnds, log.getLogged()), idleFlushed);
     long logEnd =
         channelEnds.values().stream().mapToLong(ChannelPosition::position).max().orElse(0);
     Budget budget =
@@ -154,7 +163,8 @@ public final class LogRetention {
                 peerPositions.stream()
                     .reduce(Math.max(expiredPosition, oversizedPosition), Math::min));
       }
-      limit = Math.min(limit, appliedPosition);
+      long idleLimit = Math.max(idlePositions.getMinPosition(channel), logEnd - budget.maxBytes());
+      limit = Math.min(limit, Math.min(appliedPosition, idleLimit));
       Channel target = new Channel(channel, peerPositions);
       deleteEntries(connection, target, Math.min(limit, end - 1), isSweep ? 1 : MIN_DELETE_BYTES);
       if (isSweep && limit >= end && deletedPositions.getOrDefault(channel, 0L) == end - 1) {

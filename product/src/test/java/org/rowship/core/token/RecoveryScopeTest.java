@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.rowship.core.topology.FallbackRow;
+import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
@@ -17,6 +19,8 @@ class RecoveryScopeTest {
   private static final RecoveryReport RESUMED = createReport(1, true);
   private static final OfficeMove FIRST_MOVE = new OfficeMove(10, 5, 2, 3);
   private static final OfficeMove SECOND_MOVE = new OfficeMove(11, 6, 2, 4);
+  private static final FallbackRow FIRST_ROW = new FallbackRow(20, 1, 5, List.of(4), true, false);
+  private static final FallbackRow SECOND_ROW = new FallbackRow(21, 2, 5, List.of(2), true, false);
 
   private final RecoveryScope scope =
       new RecoveryScope(createTopology(false), List.of(FIRST_MOVE, SECOND_MOVE));
@@ -68,6 +72,73 @@ class RecoveryScopeTest {
         new RecoveryScope(createTopology(false), List.of(new OfficeMove(9, 5, 2, 4), FIRST_MOVE));
     assertThat(forked.findRequiredIds(5, Map.of(5, createReport(1, false, 9L))))
         .containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void followsPairsOfFallbacksInBothDirections() {
+    RecoveryScope withFallbacks = createScope(false, List.of(), FIRST_ROW);
+    assertThat(withFallbacks.findRequiredIds(5, Map.of(5, SUSPENDED))).containsExactly(1, 3, 4);
+    assertThat(withFallbacks.findRequiredIds(4, Map.of(4, SUSPENDED))).containsExactly(1, 5, 6);
+    assertThat(withFallbacks.findRequiredIds(6, Map.of(6, SUSPENDED, 4, SUSPENDED)))
+        .containsExactly(1, 4, 5);
+  }
+
+  @Test
+  void includesAFormerFallbackUntilItsRowIsSettled() {
+    RecoveryScope changed = createScope(false, List.of(), FIRST_ROW, SECOND_ROW);
+    assertThat(changed.findRequiredIds(5, Map.of(5, SUSPENDED))).containsExactly(1, 2, 3, 4);
+    assertThat(changed.findRequiredIds(5, Map.of(5, createReport(1, false, 20L))))
+        .containsExactly(1, 2, 3);
+    assertThat(changed.findRequiredIds(4, Map.of(4, createReport(1, false, 20L))))
+        .containsExactly(1, 6);
+  }
+
+  @Test
+  void replacesARetiredFallbackByItsLinksUntilTheRetirementIsSettled() {
+    RecoveryScope retired =
+        createScope(
+            true,
+            List.of(new OfficeMove(12, 2, 1, Office.NONE)),
+            SECOND_ROW,
+            new FallbackRow(22, 1, 6, List.of(2), false, false));
+    assertThat(retired.findRequiredIds(5, Map.of(5, SUSPENDED))).containsExactly(1, 3, 6);
+    assertThat(retired.findRequiredIds(5, Map.of(5, createReport(1, false, 12L))))
+        .containsExactly(1, 3);
+  }
+
+  private static RecoveryScope createScope(
+      boolean isFirstHubRetired, List<OfficeMove> moves, FallbackRow... rows) {
+    return new RecoveryScope(
+        createTopology(isFirstHubRetired).withFallbacks(new Fallbacks(List.of(rows))), moves);
+  }
+
+  @Test
+  void reportCountsOnlyOnceItsLinksToSuspendedOfficesAreNewOrClosed() {
+    RecoveryReport linked = createReportWithLinks(Set.of(5), Set.of(5));
+    RecoveryReport unlinked = createReportWithLinks(Set.of(), Set.of());
+
+    assertThat(collectReports(unlinked, linked)).containsOnlyKeys(5);
+    assertThat(collectReports(unlinked, unlinked)).containsOnlyKeys(3, 5);
+    assertThat(collectReports(createReportWithLinks(Set.of(3), Set.of(3)), linked))
+        .containsOnlyKeys(3, 5);
+    assertThat(collectReports(createReportWithLinks(Set.of(3), Set.of(3)), unlinked))
+        .as("the suspended office has a link to an earlier session itself")
+        .containsOnlyKeys(5);
+  }
+
+  /** Office 5 asks office 3 twice, because the first answer only names a new session. */
+  private static Map<Integer, RecoveryReport> collectReports(
+      RecoveryReport own, RecoveryReport answer) {
+    RecoveryReports reports = new RecoveryReports();
+    reports.recordAnswer(3, reports.createRequest(5, own), answer);
+    reports.recordAnswer(3, reports.createRequest(5, own), answer);
+    return reports.getReportsWith(5, own);
+  }
+
+  private static RecoveryReport createReportWithLinks(
+      Set<Integer> openIds, Set<Integer> handshakeIds) {
+    return new RecoveryReport(
+        1, false, Set.of(), VersionVector.EMPTY, new LinkPeers(openIds, handshakeIds));
   }
 
   @Test
