@@ -16,13 +16,18 @@ import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.NetworkConfig;
+import org.rowship.platform.config.UnreleasedFeature;
 
 /** Reads the current tree and fallbacks from the offices' directories, also of stopped offices. */
 final class TopologyFiles {
   private final Topology configured;
 
   TopologyFiles(Path networkFile) throws IOException {
-    configured = NetworkConfig.read(networkFile).topology();
+    Topology file = NetworkConfig.read(networkFile).topology();
+    configured =
+        UnreleasedFeature.FAILOVER.isEnabled()
+            ? file.withFallbacks(file.fallbacks().addRows(FallbackRules.findDefaultChanges(file)))
+            : file;
   }
 
   Topology readTopology(ProxyConfig config) {
@@ -37,7 +42,6 @@ final class TopologyFiles {
       rows.add(
           files
               .flatMap(MembershipFiles::readFallbackRow)
-              .map(TopologyFiles::withoutDefault)
               .orElse(configured.fallbacks().getCurrentRow(office.id())));
       // The head office has each change first, and a hub or a standby can be promoted.
       if (configured.getDepth(office.id()) <= 1) {
@@ -47,20 +51,12 @@ final class TopologyFiles {
             .ifPresent(headTrees::add);
       }
     }
-    Topology topology =
-        headTrees.stream()
-            .max(
-                Comparator.comparingInt(
-                    tree -> tree.offices().size() - tree.getActiveOffices().size()))
-            .map(MembershipRules::repairTree)
-            .orElse(configured)
-            .withFallbacks(new Fallbacks(rows));
-    return topology.withFallbacks(
-        topology.fallbacks().addRows(FallbackRules.findDefaultChanges(topology)));
-  }
-
-  private static FallbackRow withoutDefault(FallbackRow row) {
-    return FallbackRow.ofList(row.officeId(), row.fallbackIds()).withStandby(row.isStandby());
+    return headTrees.stream()
+        .max(
+            Comparator.comparingInt(tree -> tree.offices().size() - tree.getActiveOffices().size()))
+        .map(MembershipRules::repairTree)
+        .orElse(configured)
+        .withFallbacks(new Fallbacks(rows));
   }
 
   private Topology readTree(MembershipFiles files) {
