@@ -259,14 +259,17 @@ public final class SnapshotSender {
 
   /**
    * A relayed snapshot can lack its first chunks, if they were deleted after this office's hello
-   * had stated them.
+   * had stated them. One that an earlier session relayed but did not merge is omitted too, because
+   * this office has reported to suspended offices that it lacks those changes.
    */
   private Map<Integer, SnapshotHeader> readIntactHeaders(SnapshotStore store) throws SQLException {
     Map<Integer, SnapshotHeader> headers = new TreeMap<>();
+    VersionVector seen = sent.union(context.log().getLogged()).union(context.applied().get());
     for (Map.Entry<Integer, SnapshotHeader> entry : store.readHeaders().entrySet()) {
       ChunkedPayload payload = entry.getValue().chunkedPayload();
-      if (payload.chunkCount() == 0
-          || !context.log().getStore().readChunk(payload.id(), 0).isEmpty()) {
+      if (seen.containsAll(entry.getValue().covered())
+          && (payload.chunkCount() == 0
+              || !context.log().getStore().readChunk(payload.id(), 0).isEmpty())) {
         headers.put(entry.getKey(), entry.getValue());
       }
     }
