@@ -43,6 +43,12 @@ public record OfficeSettings(
     if (!isLoopback(adminListen)) {
       throw new IllegalArgumentException(
           "admin_listen must be a loopback address, but is " + adminListen);
+    } else if (listen != null
+        && listen.getPort() == adminListen.getPort()
+        && List.of(adminListen.getHost(), "0.0.0.0", "::").contains(listen.getHost())) {
+      throw new IllegalArgumentException(
+          "listen %s and admin_listen %s have the same port; choose another with --admin-listen, or in office.yaml"
+              .formatted(listen, adminListen));
     }
   }
 
