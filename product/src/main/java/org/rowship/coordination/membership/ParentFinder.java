@@ -79,7 +79,7 @@ public final class ParentFinder {
       return office != null;
     }
     // A parent that refuses late edits states the retirement only as it closes the link.
-    return replication.getNeighborIds().stream()
+    return replication.getCandidateNeighborIds().stream()
         .map(replication::getLastCloseReason)
         .anyMatch(reason -> reason != null && reason.statesRetirementOf(office.name()));
   }

@@ -49,7 +49,7 @@ public final class RouteTable implements Supplier<Route> {
   }
 
   /**
-   * Returns what {@code peerId} has last stated as flushed, or null if it has stated nothing. No
+   * Returns what {@code peerId} has last stated as flushed, or null if it has not connected. No
    * history check precedes that statement, so it proves nothing about the changes.
    */
   public synchronized @Nullable VersionVector getFlushedVersionVector(int peerId) {

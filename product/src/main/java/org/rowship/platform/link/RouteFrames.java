@@ -22,7 +22,7 @@ final class RouteFrames {
   private final Consumer<ByteBuf> writer;
   private Advertisement received = Advertisement.EMPTY;
   private @Nullable Advertisement sent;
-  private @Nullable VersionVector peerFlushed;
+  private VersionVector peerFlushed = VersionVector.EMPTY;
   private VersionVector sentFlushed = VersionVector.EMPTY;
   private Deadline nextStatement = Deadline.now();
   private @Nullable CompletableFuture<Long> ping;
@@ -36,8 +36,7 @@ final class RouteFrames {
     return received;
   }
 
-  /** Returns null until the peer has stated it. */
-  @Nullable VersionVector getPeerFlushed() {
+  VersionVector getPeerFlushed() {
     return peerFlushed;
   }
 
@@ -90,7 +89,7 @@ final class RouteFrames {
       received = Json.decode(ByteBufUtil.getBytes(payload), Advertisement.class);
     } else if (type == Frames.FLUSHED) {
       VersionVector growth = new Decoder(ByteBufUtil.getBytes(payload)).readVersionVector();
-      peerFlushed = peerFlushed == null ? growth : peerFlushed.union(growth);
+      peerFlushed = peerFlushed.union(growth);
     } else if (type == Frames.PING) {
       isPinged = true;
     } else if (type == Frames.PONG && ping != null && payload.readableBytes() == Long.BYTES) {

@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.rowship.core.route.Advertisement;
 import org.rowship.core.route.DetourReports;
@@ -79,6 +78,7 @@ final class RouteKeeper {
       uplink.openLink();
     }
     sendStatements(topology, state.flushed());
+    publishVectors();
     context
         .table()
         .setStatus(
@@ -98,9 +98,7 @@ final class RouteKeeper {
         RouteFrames frames = connection.getRouteFrames();
         offers.put(
             connection.getPeerId(),
-            new Offer(
-                frames.getAdvertisement().path(),
-                Objects.requireNonNullElse(frames.getPeerFlushed(), VersionVector.EMPTY)));
+            new Offer(frames.getAdvertisement().path(), frames.getPeerFlushed()));
       }
     }
     return offers;
@@ -141,11 +139,21 @@ final class RouteKeeper {
           : !topology.getFallbackIds(peerId).isEmpty()) {
         frames.sendFlushed(flushed);
       }
-      VersionVector peerFlushed = frames.getPeerFlushed();
-      if (peerFlushed != null) {
-        context.table().setFlushedVersionVector(peerId, peerFlushed);
+    }
+  }
+
+  /** A connection without a statement ends the last one's, which a restore can have made false. */
+  private void publishVectors() {
+    Map<Integer, VersionVector> flushedByPeerId = new HashMap<>();
+    for (Connection connection : registry.getEstablishedConnections()) {
+      if (connection.isResponsive()) {
+        flushedByPeerId.merge(
+            connection.getPeerId(),
+            connection.getRouteFrames().getPeerFlushed(),
+            VersionVector::union);
       }
     }
+    flushedByPeerId.forEach(context.table()::setFlushedVersionVector);
   }
 
   private RouteStatus.Candidate describeCandidate(int candidateId) {

@@ -46,8 +46,9 @@ final class MarkTracker {
     local
         .marks()
         .resetMark(peerId, resumePoint.withVersionVector(stated.intersect(mark.versionVector())));
-    peer.acknowledged = resumePoint;
-    return resumePoint;
+    Mark advanced = local.log().skipKnownEntries(resumePoint);
+    peer.acknowledged = advanced;
+    return advanced;
   }
 
   void recordFlushed(VersionVector stated) {

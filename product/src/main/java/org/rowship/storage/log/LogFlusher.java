@@ -42,6 +42,7 @@ public final class LogFlusher {
     VersionVector logged = log.getLogged();
     VersionVector visible = applied.get();
     if (!logged.equals(flushed) || !visible.equals(flushedApplied)) {
+      log.addCheckpoint();
       flush.flushCommits();
       flushed = logged;
       flushedApplied = visible;

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.LogCheckpoints;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.task.Signal;
@@ -37,6 +38,7 @@ public final class SegmentLog implements ChannelCursor.Source {
   /** For each channel, the position after which all entries are in memory. */
   private final Map<Integer, Long> tailStarts = new HashMap<>();
 
+  private final LogCheckpoints checkpoints = new LogCheckpoints();
   private long tailBytes;
   private volatile Map<Integer, ChannelPosition> channelEnds;
   private volatile Map<Integer, ChannelPosition> roundEnds;
@@ -85,6 +87,17 @@ public final class SegmentLog implements ChannelCursor.Source {
 
   public VersionVector getLogged() {
     return logged;
+  }
+
+  /**
+   * Advances {@code mark} over the entries that its version vector covers, without reading them.
+   */
+  public Mark skipKnownEntries(Mark mark) {
+    return checkpoints.advanceMark(mark);
+  }
+
+  synchronized void addCheckpoint() {
+    checkpoints.addCheckpoint(new Mark(channelEnds, logged));
   }
 
   /** A shipper must read the log start after the entries that it checks against it. */

@@ -81,6 +81,17 @@ class IdleConnectionTest {
   }
 
   @Test
+  void restoredOfficeEndsItsEarlierStatement() throws Exception {
+    TestOffice fallback = startUnusableFallback();
+    try (TestOffice office = network.startOffice(OFFICE_ID)) {
+      office.flushed = VersionVector.of(4L << 48, CounterSet.ofRange(1, 7));
+      waitUntil(() -> office.flushed.equals(fallback.routes.getFlushedVersionVector(OFFICE_ID)));
+    }
+    network.startOffice(OFFICE_ID);
+    waitUntil(() -> VersionVector.EMPTY.equals(fallback.routes.getFlushedVersionVector(OFFICE_ID)));
+  }
+
+  @Test
   void fallbackRefusesACloneOfAnOfficeWhoseConnectionIsIdle() throws Exception {
     startUnusableFallback().manager.setCloneHandler(new Priority(0));
     TestOffice original = network.startOffice(OFFICE_ID);
