@@ -46,3 +46,16 @@ for a row that was evicted on arrival.
 **Open.** A function that also gets inserts sees the removal and cascades (`trigger_copies_and_cascades`). A total raises no error, so it counts
 a return twice, and an edit of the evicted row is applied as an insert. One call either runs all of a function or none of it. Suppressing only the
 cascade needs triggers of Rowship's on the application's local tables, which the agent need not own.
+
+## Such triggers are refused
+
+No choice is right for a delete trigger of which the return undoes only a part. Hiding both the removal and the return needs the last values that each trigger saw,
+and a delete that no row is left for if the row never returns. So set-up, `table add`, migrations and the event trigger refuse it, and name the remedy: split it, or
+decide with `rowship.is_internal_write()`. The analysis now also tells the verbs apart, so a trigger that only audits beside its cascade is still accepted.
+
+An upgrade does not refuse an existing trigger, nor does the replay of an old migration, since either would stop an office. `doctor` reports it, and the changelog has the step.
+
+**Limit.** Within one function, `UPDATE note SET customer_id = NULL` and `UPDATE total SET n = n - 1` differ only in their meaning, and dynamic SQL has no
+known verb. Refusing every undeclared function for inserts and deletes would refuse the ordinary total and audit triggers.
+
+**Test.** `MixedTriggerIT`.

@@ -20,3 +20,12 @@ retired office fill a batch, so that the table's other tokens return only on req
 | Store the move outside the row | The token is the row's stamp, which the guard, the winner order and earlier releases read. Each other office with the check would refuse the transfer too, and block the holder's later changes |
 | Drop and add the check around the transfer | It needs an exclusive table lock at every office, for each move |
 | Refuse a direct `NOT VALID` | `rowship doctor` advises it, 0.2.0 accepts it, and a check that depends on the date needs no DDL |
+
+## What remains is a limit
+
+A new `NOT VALID` check is [refused](automatic-set-aside.md), and `doctor` lists an old one. A check that reads the clock remains. The options above still hold: the token is
+in the row, and PostgreSQL evaluates each check for each new row version, at every office. The holder's own updates fail in the same way, with or without Rowship.
+
+Refusing each check that is not immutable was rejected. `born_on <= current_date` never turns false for a stored row, a function is `VOLATILE` unless declared
+otherwise, and the catalog cannot tell either from `due_on >= current_date`. Set-up and `doctor` now name each such check (`SetupWarningsIT`). The failure is safe: the
+token stays with one holder, the request reports the cause, and other rows' tokens move.

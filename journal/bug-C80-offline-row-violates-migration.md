@@ -39,3 +39,18 @@ trigger runs. If the table refuses that return, the batch fails, so an invalid r
 **Limit.** The tester of this fix renumbered 12,000 rows before the correction. Each row collided with its neighbor and was evicted in turn, so writers
 waited over 100 s. Only batches of up to 1,000 changes now take this path (`keepsNoRowLocksBehindALargeRenumbering`). Larger ones stay blocked as
 before, and the case is `correction_after_renumbering`.
+
+## What remains is a limit
+
+A migration's rejections are [set aside automatically](automatic-set-aside.md). What remains is a row that only one office rejects. That office
+cannot store the row, so it can do only one of these with the origin's later changes:
+
+| Choice | What it costs |
+|---|---|
+| Undo the row at every office | A valid edit leaves all tables for one office's fault, and each edit of the table if a trigger is broken. That was W330 |
+| Skip the row here, retry it, and apply the rest | Its applications read a part of a transaction, and later commits without an earlier one. Its copy differs, although its version vector claims the change |
+| Apply the later changes that do not depend on it | Dependencies through the application are invisible, so this is the previous choice |
+| Wait | Time. No edit is lost and no reader sees a wrong state. `status` names the error, and the wait ends by itself with its cause |
+
+The error does not tell whether the row or the office is wrong, so the default is to wait, and `conflict set-aside` is the operator's choice of the first option.
+A correction at the origin is only a shortcut past that command. Its bounds keep one transaction's memory and locks finite, and the command works beyond them.

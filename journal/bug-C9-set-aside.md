@@ -43,3 +43,14 @@ The work on it found [T301](bug-T301-lost-set-aside-request.md).
 **Open.** The tester of this fix gave the edit's origin the refusing trigger too. The other office's replacement changes the origin's values, so
 its trigger refuses it. Setting that aside saves the edit again, which the other office refuses. Each run exits with 0, and both channels block
 again. One office must accept an update, so no fix was tried. The case is `origin_refuses_update`.
+
+## The endless exchange is refused
+
+If one office refuses the new version and another refuses the old one, the copies can only agree by bypassing a trigger or by removing the row. A bypass
+leaves whatever the trigger maintains wrong without notice, and a trigger can refuse the removal too. So the command no longer sets aside a replacement of the row that its office
+stores. It fails, and names the office, the row and the error. Only that office then waits, and correcting its trigger is enough.
+
+**Wrong guess.** The first version recognized a replacement by an edit time exactly 2 µs later. A third refusing office sets the replacement aside in turn, which
+adds 2 µs, so the test's origin saved its edit again. The rule now accepts up to 100 µs. A chance match only refuses the command.
+
+**Test.** `SharedRejectionIT.refusesToSetAsideTheReplacementThatTheOriginRejects`.

@@ -33,34 +33,5 @@ def check_set_aside_after_lost_request():
                     command.kill()
 
 
-def run_refused_update(refusing_offices):
-    with SmallCluster(["head", HUB_A], ITEM_SCHEMA, ["item"], "INSERT INTO item VALUES (1, 'billed')") as cluster:
-        cluster.assert_converged()
-        for office in refusing_offices:
-            cluster.run_sql(office, """
-                CREATE FUNCTION refuse_update() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'item is billed'; END $$;
-                CREATE TRIGGER refuse_update AFTER UPDATE ON item FOR EACH ROW EXECUTE FUNCTION refuse_update();
-                ALTER TABLE item ENABLE REPLICA TRIGGER refuse_update""")
-        cluster.run_sql(HUB_A, "UPDATE item SET value = 'changed'")
-        require_condition(lambda: "item is billed" in cluster.read_agent_log("head"), "the rejection")
-        for _ in range(3):
-            cluster.run_command("conflict", "set-aside")
-            if cluster.run_command("wait", "--timeout", "10s", check=False).returncode == 0:
-                break
-        cluster.assert_converged(10)
-
-
-@register_case
-def check_origin_refuses_update():
-    """`conflict set-aside` ends the wait if the replica triggers of an edit's origin and another office refuse every update."""
-    run_refused_update(["head", HUB_A])
-
-
-@register_case
-def check_origin_refuses_update_control():
-    """The same without the trigger at the origin."""
-    run_refused_update(["head"])
-
-
 if __name__ == "__main__":
     sys.exit(run_cases(sys.argv[1:]))

@@ -7,6 +7,7 @@ SET standard_conforming_strings = on SET jit = off AS $$
 DECLARE
   relation regclass;
   is_replicated boolean := true;
+  problem text;
 BEGIN
   FOR relation IN
     SELECT DISTINCT coalesce(pg_partition_root(tgrelid), tgrelid) FROM pg_event_trigger_ddl_commands()
@@ -14,6 +15,15 @@ BEGIN
       JOIN pg_proc p ON p.oid = tgfoid AND pronamespace = 'rowship'::regnamespace
     WHERE current_setting('rowship.is_replacing_triggers', true) IS DISTINCT FROM 'on'
   LOOP
+    -- A trigger from an earlier release does not block other commands. Set-up and the head office's migrations check the triggers themselves.
+    IF current_setting('application_name') !~ '^rowship(-agent)?$' AND EXISTS (
+        SELECT FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid
+        WHERE coalesce(pg_partition_root(tgrelid), tgrelid) = relation AND tgenabled IN ('A', 'R') AND age(g.xmin) <= 0
+          AND pronamespace <> 'rowship'::regnamespace) THEN
+      FOR problem IN ${mixed_triggers} LOOP
+        RAISE feature_not_supported USING MESSAGE = problem;
+      END LOOP;
+    END IF;
     ${set_trigger_conditions}
   END LOOP;
 END $$;

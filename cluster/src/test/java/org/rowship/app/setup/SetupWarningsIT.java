@@ -31,6 +31,20 @@ final class SetupWarningsIT {
   }
 
   @Test
+  void namesChecksThatAreNotImmutable() throws Exception {
+    cluster.execute(
+        "head",
+        """
+        CREATE TABLE offer (id int PRIMARY KEY, ends_on date CONSTRAINT by_keyword CHECK (ends_on > current_date),
+          CONSTRAINT by_function CHECK (ends_on > now()), CONSTRAINT by_cast CHECK (ends_on > 'now'::text::date));
+        CREATE TABLE bid (id int PRIMARY KEY CONSTRAINT by_constant CHECK (id::text <> ''), made_on date CHECK (made_on > '2000-01-01'))
+        """);
+    assertThat(addTables("offer", "bid"))
+        .contains("by_keyword on public.offer is not immutable", "by_function on", "by_cast on")
+        .doesNotContain("on public.bid");
+  }
+
+  @Test
   void namesKeysThatJavaScriptCannotHold() throws Exception {
     cluster.execute(
         "head",

@@ -22,7 +22,7 @@ class SharedRejectionIT {
               "head: {id: 1}\nhub: {id: 2, parent: head}\ndepot: {id: 3, parent: hub}",
               "item: {}",
               "CREATE TABLE item (id int PRIMARY KEY, code int UNIQUE, note text)")
-          .withSeed("INSERT INTO item SELECT id, id, 'billed' FROM generate_series(1, 2) id");
+          .withSeed("INSERT INTO item SELECT id, id, 'billed' FROM generate_series(1, 3) id");
 
   @BeforeAll
   static void addTriggers() throws Exception {
@@ -62,6 +62,29 @@ class SharedRejectionIT {
     }
     cluster.healLink("hub");
     assertSetAside(2);
+  }
+
+  @Test
+  void refusesToSetAsideTheReplacementThatTheOriginRejects() throws Exception {
+    saveRefusedUpdate(3);
+    cluster.execute(
+        "depot",
+        """
+        CREATE FUNCTION refuse_undo() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no undo'; END $$;
+        CREATE TRIGGER refuse_undo AFTER UPDATE ON item FOR EACH ROW EXECUTE FUNCTION refuse_undo();
+        ALTER TABLE item ENABLE REPLICA TRIGGER refuse_undo
+        """);
+    // The command fails too if it meets the blocked depot.
+    cluster.runCommand("conflict", "set-aside");
+    waitUntilAsserted(() -> assertThat(cluster.runCommand("status").stdout()).contains("no undo"));
+
+    cluster
+        .runCommand("conflict", "set-aside")
+        .assertFailure("correct or disable what rejects it at office 3");
+
+    cluster.execute("depot", "DROP FUNCTION refuse_undo CASCADE");
+    cluster.runCommand("conflict", "set-aside").assertSuccess();
+    assertSetAside(3);
   }
 
   private static void saveRefusedUpdate(int id) throws Exception {

@@ -102,6 +102,7 @@ class InternalWriteIT {
     cluster.execute(
         "depot",
         """
+        SET application_name = rowship; -- Only release 0.3.0 lets an application enable these triggers.
         CREATE TABLE code_copy (id int PRIMARY KEY, code text);
         CREATE FUNCTION write_code() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           IF TG_OP = 'INSERT' THEN INSERT INTO public.code_copy VALUES (NEW.id, NEW.code);

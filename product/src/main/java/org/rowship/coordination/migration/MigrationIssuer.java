@@ -173,7 +173,7 @@ public final class MigrationIssuer {
   private static List<String> findObstacles(Connection connection, @Nullable List<Integer> tableIds)
       throws SQLException {
     List<String> obstacles =
-        new ArrayList<>(IncompatibilityFinder.findColumnObstacles(connection, tableIds));
+        new ArrayList<>(IncompatibilityFinder.findMigrationObstacles(connection, tableIds));
     obstacles.addAll(ScopeChecks.findObstacles(connection, List.of()));
     return obstacles;
   }

@@ -15,6 +15,9 @@ public final class SetAsideRule {
   /** The same for a replacement that deletes the row for lack of another version. */
   private static final long REMOVAL_OFFSET_MICROS = 1;
 
+  /** Each further office that sets a replacement aside adds an offset. */
+  private static final long MAX_OFFSET_MICROS = 50 * ROW_OFFSET_MICROS;
+
   private SetAsideRule() {}
 
   /**
@@ -29,6 +32,17 @@ public final class SetAsideRule {
         && winner.id().getOfficeId() != stored.id().getOfficeId()
         && !winner.isDelete()
         && Arrays.equals(winner.values(), stored.values());
+  }
+
+  /**
+   * Returns whether {@code rejected} is another office's replacement of {@code stored}. Setting it
+   * aside would save the values again that this other office has rejected.
+   */
+  public static boolean isReplacementOf(Stamp rejected, Stamp stored) {
+    long offsetMicros = rejected.editedAtMicros() - stored.editedAtMicros();
+    return offsetMicros > 0
+        && offsetMicros <= MAX_OFFSET_MICROS
+        && rejected.id().getOfficeId() != stored.id().getOfficeId();
   }
 
   /**

@@ -8,12 +8,17 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.rowship.coordination.migration.ViolatingRows;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.conflict.SetAsideRule;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.RetryException;
@@ -31,6 +36,7 @@ import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.SetAsideMarkers;
 
 /** Moves the rows that block a channel, a snapshot or the next migration to the conflict log. */
@@ -116,6 +122,7 @@ public record SetAsideService(
       runJob(applyDryRun);
       rejections.addAll(applyDryRun.getRejections());
     }
+    removeRejectedReplacements(rejections);
     if (!dryRun && !rejections.isEmpty()) {
       List<Change> rejected = new ArrayList<>(Lists.transform(rejections, Rejection::change));
       // Several channels can have a rejected change of one row. The replacement of the highest
@@ -136,6 +143,42 @@ public record SetAsideService(
       }
     }
     return new Result(rejections.size(), rows);
+  }
+
+  /**
+   * Two offices that reject each other's version of a row would set them aside in turn without end.
+   * Fails if {@code rejections} has only such rows.
+   */
+  private void removeRejectedReplacements(List<Rejection> rejections) throws SQLException {
+    try (Connection connection = database.connect()) {
+      Map<RowKey, Stamp> storedStamps = new HashMap<>();
+      for (List<Change> group :
+          Change.groupByTable(Lists.transform(rejections, Rejection::change))) {
+        SchemaVersion schemaVersion =
+            TableReader.readTable(connection, group.get(0).key().tableId()).schemaVersion();
+        new RowStore(connection, schemaVersion)
+            .readStamps(group, false)
+            .forEach(stored -> storedStamps.put(stored.key(), stored.stamp()));
+      }
+      Predicate<Rejection> isReplacement =
+          rejection -> {
+            Stamp stored = storedStamps.get(rejection.change().key());
+            return stored != null
+                && SetAsideRule.isReplacementOf(rejection.change().stamp(), stored);
+          };
+      if (!rejections.isEmpty() && rejections.stream().allMatch(isReplacement)) {
+        Row row = describeRow(connection, rejections.get(0));
+        throw new IllegalArgumentException(
+            "office %s rejects the row %s of %s, by which office %s has set its version aside: %s; one of them must accept the other's version, so correct or disable what rejects it at office %1$s"
+                .formatted(
+                    officeId,
+                    row.rowKey(),
+                    row.tableName(),
+                    rejections.get(0).change().id().getOfficeId(),
+                    row.cause()));
+      }
+      rejections.removeIf(isReplacement);
+    }
   }
 
   private void runJob(ApplyJob job) throws SQLException, InterruptedException {

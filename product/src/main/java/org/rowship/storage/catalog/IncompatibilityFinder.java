@@ -60,10 +60,11 @@ public final class IncompatibilityFinder {
 
   /**
    * Describes each column that is too narrow for its keys, draws them from a sequence without a
-   * range, or names large objects, and each name that is a keyword. It checks {@code tableIds} and
-   * the tables from which their keys come, or all tables if that is null.
+   * range, or names large objects, each name that is a keyword, and each replica trigger that an
+   * eviction would make wrong. It checks {@code tableIds} and the tables from which their keys
+   * come, or all tables if that is null.
    */
-  public static List<String> findColumnObstacles(
+  public static List<String> findMigrationObstacles(
       Connection connection, @Nullable List<Integer> tableIds) throws SQLException {
     return Sql.queryStrings(
         connection,
@@ -75,6 +76,7 @@ public final class IncompatibilityFinder {
           SELECT relation FROM source JOIN rowship.replicated_table USING (relation) WHERE definition IS NOT NULL)) t (tables), LATERAL (
           SELECT message FROM rowship.find_column_obstacles(tables)
           UNION ALL SELECT message FROM rowship.find_keyword_names(tables, ?)
+          UNION ALL SELECT rowship.find_mixed_triggers(tables)
           UNION ALL SELECT message FROM rowship.find_sequence_obstacles(tables, is_bound_only => true)) obstacle
         """,
         tableIds == null ? null : (Object) Ints.toArray(tableIds),
@@ -119,6 +121,7 @@ public final class IncompatibilityFinder {
         tables);
     dependents.forEach(dependent -> scriptParts.add("\n" + dependent.createScript()));
     if (areTablesNew) {
+      addIncompatibilitys("SELECT rowship.find_mixed_triggers(?::regclass[]), NULL", tables);
       addIncompatibilitys(
           "SELECT * FROM rowship.find_keyword_names(?::regclass[], '%s')"
               .formatted(SchemaDescription.NEW_KEYWORDS),

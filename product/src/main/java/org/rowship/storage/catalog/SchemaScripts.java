@@ -186,7 +186,9 @@ public final class SchemaScripts {
     variables.put("max_new_key_bytes", ChangeKind.MAX_NEW_KEY_BYTES);
     variables.put("table_token_id", TokenSql.TABLE_TOKEN_ID);
     variables.put("revocation_epoch_step", Stamp.REVOCATION_EPOCH_STEP);
-    variables.put("set_trigger_conditions", Sql.readScript("trigger_conditions.sql"));
+    Map<String, Object> effects = Map.of("trigger_effects", Sql.readScript("trigger_effects.sql"));
+    variables.put("set_trigger_conditions", SqlTemplate.render("trigger_conditions.sql", effects));
+    variables.put("mixed_triggers", SqlTemplate.render("mixed_triggers.sql", effects));
     variables.put("cascade_function", Sql.readScript("cascade_function.sql"));
     variables.put("text_format_settings", CaptureTriggers.getTextFormatSettings());
     variables.put("timed_wait_lock_base", TIMED_WAIT_LOCK_BASE);
