@@ -36,11 +36,6 @@ def start_agent(cluster, office):
     cluster.run_command("cluster", "start", office, "--process", "agent")
 
 
-def restart_office(cluster, office):
-    cluster.run_command("cluster", "kill", office)
-    cluster.run_command("cluster", "start", office)
-
-
 def get_item_value(cluster, office, key):
     return try_get_value(cluster, office, f"SELECT (SELECT value FROM item WHERE id = {key})")
 
@@ -68,34 +63,6 @@ def insert_padding(cluster, office):
     """Writes 12 MB of incompressible data in 6 transactions, because retention deletes at least 4 MB at a time."""
     cluster.run_sql(office, *[f"INSERT INTO item (value) SELECT {build_random_text_sql(8192, f'g + {batch * 500}')} "
                               "FROM generate_series(1, 500) g" for batch in range(6)])
-
-
-ACQUIRE_FIRST_ITEM_SQL = """CALL rowship.acquire_token('item', '{{"id": 1}}', '{}')""".format
-
-
-def run_reboot_with_offline_child(is_child_offline):
-    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(1), token_tables=["item"]) as cluster:
-        cluster.run_sql(HUB_A, ACQUIRE_FIRST_ITEM_SQL("30s"), "UPDATE item SET value = 'before reboot'")
-        cluster.assert_converged()
-        if is_child_offline:
-            stop_agent(cluster, DEPOT_A)
-        restart_office(cluster, HUB_A)
-        require_condition(lambda: cluster.get_value(HUB_A, "SELECT rowship.wait_until_reached('head', '5s')"), "the link of hub-1")
-        error = cluster.try_sql(HUB_A, ACQUIRE_FIRST_ITEM_SQL("30s")) or cluster.try_sql(HUB_A, "UPDATE item SET value = 'after reboot'")
-        assert_true(not error, f"the holder hub-1 is connected to head, but cannot write its row: {format_line(error)}")
-        return "the holder wrote its row"
-
-
-@register_case
-def check_reboot_with_offline_child():
-    """A rebooted hub that reaches head can use its own token while one of its depots is offline."""
-    return run_reboot_with_offline_child(is_child_offline=True)
-
-
-@register_case
-def check_reboot_with_offline_child_control():
-    """The same, with the depot online."""
-    return run_reboot_with_offline_child(is_child_offline=False)
 
 
 def prepare_snapshot_transfer(cluster):

@@ -6,7 +6,7 @@ DECLARE
   refused_holder int;
 BEGIN
   IF is_bulk THEN
-    are_all_usable := NOT rowship.is_retired() AND rowship.are_tokens_resumed();
+    are_all_usable := NOT rowship.is_retired() AND rowship.are_tokens_usable() AND NOT rowship.is_fencing();
     ${check_first_tokens}
   END IF;
   SELECT n.key_json, ${holder} INTO refused_key, refused_holder FROM ${source} WHERE ${is_refused} LIMIT 1;

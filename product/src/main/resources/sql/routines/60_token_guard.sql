@@ -17,6 +17,26 @@ BEGIN
   RETURN EXISTS (SELECT FROM rowship.token_resumption r WHERE r.origin = rowship.get_origin() AND r.pending_ids = '{}');
 END $$;
 
+CREATE OR REPLACE FUNCTION rowship.are_tokens_usable() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM rowship.token_resumption r WHERE r.origin = rowship.get_origin() AND (r.pending_ids = '{}' OR r.is_fenced));
+END $$;
+
+CREATE OR REPLACE FUNCTION rowship.is_fencing() RETURNS boolean LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM rowship.token_fence, rowship.office o WHERE o.id = ${office_id} AND o.parent_id = 0);
+END $$;
+
+-- Returns whether the given release is one that its office may lack. The condition is that of TokenFence.
+CREATE OR REPLACE FUNCTION rowship.is_fenced(change_origin bigint, change_counter bigint) RETURNS boolean
+LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM rowship.token_fence f JOIN rowship.office o ON o.id = f.office_id
+    WHERE f.office_id = change_origin >> 48 AND f.origin <> change_origin AND NOT o.retired AND o.parent_id <> 0 AND NOT EXISTS (
+      SELECT FROM unnest(f.known_origins, f.known_starts, f.known_ends) k (origin, range_start, range_end)
+      WHERE k.origin = change_origin AND change_counter >= k.range_start AND change_counter < k.range_end));
+END $$;
+
 -- Returns whether a token that this office holds by the given change cannot come from an old disk.
 -- A block counter does not show when its change was made, and no transfer has one.
 CREATE OR REPLACE FUNCTION rowship.is_token_usable(change_origin bigint, change_counter bigint) RETURNS boolean
@@ -24,9 +44,10 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN NOT rowship.is_retired() AND (
     change_origin = rowship.get_origin() AND change_origin IS DISTINCT FROM pg_sequence_last_value('rowship.unproven_origin')
-    OR rowship.are_tokens_resumed() OR change_counter < ${first_block_counter} AND EXISTS (
+    OR rowship.are_tokens_usable() OR change_counter < ${first_block_counter} AND EXISTS (
     SELECT FROM rowship.token_watermark w
-    WHERE w.local_origin = rowship.get_origin() AND w.author_origin = change_origin AND w.counter < change_counter));
+    WHERE w.local_origin = rowship.get_origin() AND w.author_origin = change_origin AND w.counter < change_counter))
+    AND (change_origin >> 48 = ${office_id} OR NOT rowship.is_fenced(change_origin, change_counter));
 END $$;
 
 -- Returns the office whose ID is in home_key, the first key column if that is a bigint.
@@ -88,7 +109,7 @@ BEGIN
   RETURN NOT rowship.is_retired() AND (coalesce(pg_sequence_last_value('rowship.key_floor_origin') = rowship.get_origin()
       AND home_key # (${office_id}::bigint << 51)
         BETWEEN pg_sequence_last_value('rowship.key_floor') AND pg_sequence_last_value('rowship.key_counter'), false)
-    OR rowship.are_tokens_resumed() OR rowship.is_fresh_key(home_key) IS TRUE);
+    OR rowship.are_tokens_usable() OR rowship.is_fresh_key(home_key) IS TRUE);
 END $$;
 
 -- New share locks of a row in rowship.table_token_lock pass a waiting transfer, but the lock of a view queues them.
@@ -147,6 +168,8 @@ BEGIN
     RETURN format('%s is retired, and its tokens have returned to the head office', rowship.get_office_name(${office_id}));
   ELSIF EXISTS (TABLE rowship.halt) THEN
     RETURN format('the tokens of %s are suspended, because its replication is halted', rowship.get_office_name(${office_id}));
+  ELSIF rowship.are_tokens_usable() THEN
+    RETURN 'an office has released the token before a restore, and has yet to confirm that it knows that';
   END IF;
   RETURN format('the tokens of %s are suspended since its database started, until it has caught up with %s',
     rowship.get_office_name(${office_id}),
@@ -184,7 +207,8 @@ BEGIN
     row_key, relation, coalesce(rowship.get_office_name(holder), 'office ' || holder), relation, row_key);
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.is_retired, rowship.are_tokens_resumed, rowship.is_token_usable, rowship.find_home_office,
+REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.is_retired, rowship.are_tokens_resumed, rowship.are_tokens_usable, rowship.is_fenced,
+  rowship.is_fencing, rowship.is_token_usable, rowship.find_home_office,
   rowship.get_first_holder(int, bigint), rowship.may_create_token, rowship.get_min_first_epoch, rowship.get_min_revocation_epoch,
   rowship.may_insert_first_token, rowship.replaces_held_row, rowship.lock_table_token_queue,
   rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;

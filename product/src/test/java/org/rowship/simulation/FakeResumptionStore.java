@@ -31,6 +31,11 @@ record FakeResumptionStore(FakeDatabase database, long origin, Membership member
   }
 
   @Override
+  public void writeFenced() {
+    throw new UnsupportedOperationException("TokenSimulation has the fences");
+  }
+
+  @Override
   public void writeCaughtUp() {
     database.resumptionStates.put(origin, ResumptionState.CAUGHT_UP);
   }

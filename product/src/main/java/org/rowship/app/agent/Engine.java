@@ -76,6 +76,7 @@ final class Engine implements Replication {
   private final BlockingQueue<CompletableFuture<Void>> flushRequests = new LinkedBlockingQueue<>();
   private final CompletableFuture<LinkManager> links = new CompletableFuture<>();
   private final CompletableFuture<LateEditSession.LossProbe> lossProbe = new CompletableFuture<>();
+  private volatile VersionVector initialVersionVector = VersionVector.EMPTY;
 
   /** Claims the database and starts all threads. */
   Engine(OfficeDirectory directory, TaskGroup tasks) throws Exception {
@@ -133,6 +134,7 @@ final class Engine implements Replication {
               Sql.update(
                   connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin));
     }
+    initialVersionVector = office.log.getLogged();
     apply.start();
     LinkManager manager =
         new LinkManager(
@@ -302,6 +304,11 @@ final class Engine implements Replication {
   @Override
   public VersionVector getLoggedVersionVector() {
     return office.log.getLogged();
+  }
+
+  @Override
+  public VersionVector getInitialVersionVector() {
+    return initialVersionVector;
   }
 
   @Override

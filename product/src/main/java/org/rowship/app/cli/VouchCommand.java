@@ -57,7 +57,7 @@ final class VouchCommand extends ReportCommand {
           LocalState.hasRows(connection),
           "%s does not have its first copy of the rows, so its disk is not current",
           name);
-      boolean wasSuspended = !TokenResumption.areTokensResumed(connection);
+      boolean wasSuspended = !TokenResumption.areTokensUsable(connection);
       if (!isDryRun) {
         TokenResumption.resumeTokens(connection);
       }

@@ -2,6 +2,7 @@ package org.rowship.coordination.enrolment;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
@@ -51,6 +52,12 @@ public final class EnrolmentService {
               invitation.getSerialNumber(), Json.decode(request, Enrolment.Request.class));
       // A head office of release 0.3.0 would accept it.
       redemption.request().requireSchemaOffset();
+      if (redemption.request().formatVersion() == null) {
+        // It could not store the tables that a network uses once all its offices are upgraded.
+        throw new IllegalArgumentException(
+            "the invited office has release 0.3.0, and its parent has %1$s; install Rowship %1$s, and repeat the join"
+                .formatted(FormatVersion.RELEASE));
+      }
       return rpc.callAsync(headId, HeadEnrolmentService.REDEEM, redemption, CALL_TIMEOUT)
           .thenApply(Json::encode);
     };

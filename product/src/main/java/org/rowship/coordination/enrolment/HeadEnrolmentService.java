@@ -16,10 +16,8 @@ import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.FallbackRules;
-import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
-import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Sql;
@@ -28,7 +26,6 @@ import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.ScopeChecks;
-import org.rowship.storage.catalog.SubsetStore;
 
 /** The head office's endpoints for inviting, enrolling and renewing. */
 final class HeadEnrolmentService {
@@ -185,16 +182,6 @@ final class HeadEnrolmentService {
       throws IOException, GeneralSecurityException, SQLException {
     Enrolment.Request request = redemption.request();
     int offset = request.requireSchemaOffset();
-    if (request.formatVersion() == null
-        && !replication.getTopology().fallbacks().equals(Fallbacks.NONE)) {
-      throw new IllegalArgumentException(
-          "the network has fallbacks, which release 0.3.0 cannot store; install Rowship %s at %s, and repeat the join"
-              .formatted(FormatVersion.RELEASE, request.officeName()));
-    } else if (request.formatVersion() == null && usesSubsets()) {
-      throw new IllegalArgumentException(
-          "the network has a scope or a subscription, which release 0.3.0 would ignore; install Rowship %s at %s, and repeat the join"
-              .formatted(FormatVersion.RELEASE, request.officeName()));
-    }
     byte[] certificate =
         registrar
             .redeemInvitation(request.officeName(), redemption.serialNumber(), request.publicKey())
@@ -209,12 +196,6 @@ final class HeadEnrolmentService {
     templates.put(redemption.serialNumber(), SchemaPart.compressTemplate(schema));
     return new Enrolment(
         certificate, offices, schema.initialTables(), getPart(redemption.serialNumber(), 0));
-  }
-
-  private boolean usesSubsets() throws SQLException {
-    try (Connection connection = directory.getDatabase().connect()) {
-      return SubsetStore.isInUse(connection);
-    }
   }
 
   private SchemaPart getPart(BigInteger serialNumber, int offset) {

@@ -34,6 +34,7 @@ public final class HaltRecovery {
           "own_history",
           "link_baseline",
           "confirmed_change",
+          "current_disk",
           "outbox_0",
           "outbox_1",
           "outbox_2");

@@ -14,6 +14,7 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.StateFile;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.TokenResumption;
 
 /**
  * Halts a copy of the office that starts at another location, and a former primary, before either
@@ -66,15 +67,16 @@ public final class LocationGuard {
     return message.map(text -> Halt.createForCopy(directory.getOfficeId(), text));
   }
 
-  /** Makes the agent ask its neighbors for the retirements that its disk may have lost. */
+  /** Makes the agent ask its neighbors for the retirements and edits that it may have lost. */
   private static void recordRestore(
       OfficeDirectory directory, Connection connection, AgentLocation current) throws SQLException {
-    readRecordedLocation(connection)
-        .filter(current::hasRestoredDatabase)
-        .ifPresent(
-            recorded ->
-                new MembershipFiles(directory.getPath())
-                    .recordRestore(current.hasCopiedDirectory(recorded)));
+    Optional<AgentLocation> recorded =
+        readRecordedLocation(connection).filter(current::hasRestoredDatabase);
+    if (recorded.isPresent()) {
+      new MembershipFiles(directory.getPath())
+          .recordRestore(current.hasCopiedDirectory(recorded.get()));
+      TokenResumption.recordRestore(connection);
+    }
   }
 
   private static StateFile<PrimaryHistory> openPrimariesFile(OfficeDirectory directory) {

@@ -27,8 +27,9 @@ public record PostgresResumptionStore(Connection connection, long origin)
   public ResumptionState readState() throws SQLException {
     return Sql.queryFirst(
             connection,
-            "SELECT is_caught_up FROM rowship.token_resumption WHERE origin = ? AND pending_ids = '{}'",
-            row -> row.getBoolean(1) ? ResumptionState.CAUGHT_UP : ResumptionState.RESUMED,
+            "SELECT CASE WHEN pending_ids <> '{}' THEN 'FENCED' WHEN is_caught_up THEN 'CAUGHT_UP' ELSE 'RESUMED' END"
+                + " FROM rowship.token_resumption WHERE origin = ? AND (pending_ids = '{}' OR is_fenced)",
+            row -> ResumptionState.valueOf(row.getString(1)),
             origin)
         .orElse(ResumptionState.SUSPENDED);
   }
@@ -41,6 +42,11 @@ public record PostgresResumptionStore(Connection connection, long origin)
             + " DO UPDATE SET pending_ids = excluded.pending_ids WHERE r.pending_ids <> '{}'",
         origin,
         pendingIds.toArray(Integer[]::new));
+  }
+
+  @Override
+  public void writeFenced() throws SQLException {
+    TokenResumption.resumeBehindFence(connection);
   }
 
   @Override

@@ -19,6 +19,9 @@ public interface ResumptionStore {
   /** An empty list resumes the tokens. Tokens that are resumed stay so. */
   void writePendingIds(List<Integer> pendingIds) throws SQLException;
 
+  /** Makes the tokens usable despite the pending offices, which must be stored. */
+  void writeFenced() throws SQLException;
+
   void writeCaughtUp() throws SQLException;
 
   void writeWatermark(TokenMessage.Watermark watermark) throws SQLException;

@@ -55,6 +55,10 @@ public final class Suspension {
     return state == ResumptionState.SUSPENDED;
   }
 
+  ResumptionState getState() {
+    return state;
+  }
+
   public boolean isCaughtUp() {
     return state == ResumptionState.CAUGHT_UP;
   }
@@ -104,12 +108,15 @@ public final class Suspension {
     ResumptionState proven =
         continuity.getProvenState(office.getOfficeId(), office.getAppliedVersionVector());
     RecoveryProgress progress = recoveryCheck.readProgress(store);
-    pendingIds = proven == ResumptionState.SUSPENDED ? progress.pendingIds() : List.of();
+    pendingIds = proven.hasOwnChanges() ? List.of() : progress.pendingIds();
     if (progress.isCaughtUp() || proven == ResumptionState.CAUGHT_UP) {
       store.writeCaughtUp();
     } else if (!pendingIds.equals(storedPendingIds)) {
       store.writePendingIds(pendingIds);
       storedPendingIds = pendingIds;
+    }
+    if (proven == ResumptionState.FENCED && isSuspended()) {
+      store.writeFenced();
     }
   }
 

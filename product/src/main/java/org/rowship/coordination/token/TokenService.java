@@ -33,6 +33,13 @@ public final class TokenService {
             "token-maintenance",
             TokenMaintenance.INTERVAL,
             () -> context.pool().run(maintenance::runOnce));
+    new FenceService(context, suspension).registerEndpoint();
+    context
+        .tasks()
+        .startPeriodic(
+            "early-resumption",
+            EarlyResumption.INTERVAL,
+            new EarlyResumption(context, suspension)::runOnce);
     new QueueService(context, this::getQueues).registerEndpoints(admin);
     new HolderRecall(context).registerEndpoints(admin);
   }

@@ -19,6 +19,11 @@ public interface Replication extends OfficeProgress {
     return getAppliedVersionVector();
   }
 
+  /** Returns what this office had logged before its first link. */
+  default VersionVector getInitialVersionVector() {
+    return VersionVector.EMPTY;
+  }
+
   /**
    * Completes once each local transaction that committed before the call is in the log. So are the
    * changes of each migration that the result states as applied.

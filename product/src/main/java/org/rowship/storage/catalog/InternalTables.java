@@ -17,6 +17,7 @@ public final class InternalTables {
           "rowship.discarded_entry",
           "rowship.office_move",
           "rowship.office_fallback",
+          "rowship.token_fence",
           "rowship.replaced_row",
           "rowship.office_subscription",
           TokenSql.TABLE_TOKEN_NAME);

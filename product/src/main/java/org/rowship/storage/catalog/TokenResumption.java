@@ -8,6 +8,11 @@ import org.rowship.platform.database.Sql;
 public final class TokenResumption {
   private TokenResumption() {}
 
+  public static boolean areTokensUsable(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT rowship.are_tokens_usable()");
+  }
+
+  /** Returns whether the office has all changes of its earlier incarnations. */
   public static boolean areTokensResumed(Connection connection) throws SQLException {
     return Sql.queryBoolean(connection, "SELECT rowship.are_tokens_resumed()");
   }
@@ -17,6 +22,36 @@ public final class TokenResumption {
     Sql.execute(
         connection,
         "SELECT setval('rowship.unproven_origin', rowship.get_origin()); DELETE FROM rowship.token_resumption; DELETE FROM rowship.token_watermark");
+  }
+
+  /**
+   * Makes the tokens usable, once the head office has stored a fence. That does not cover the
+   * return of a table token, so its holder stays suspended.
+   */
+  public static void resumeBehindFence(Connection connection) throws SQLException {
+    Sql.update(
+        connection,
+        """
+        UPDATE rowship.token_resumption SET is_fenced = true
+        WHERE origin = rowship.get_origin() AND EXISTS (TABLE rowship.current_disk) AND NOT EXISTS (TABLE rowship.halt)
+          AND NOT EXISTS (SELECT FROM rowship.tombstone_%d WHERE token_holder = rowship.get_office_id())
+        """
+            .formatted(TokenSql.TABLE_TOKEN_ID));
+  }
+
+  public static boolean wasDiskCurrent(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.current_disk)");
+  }
+
+  public static void recordCurrentDisk(Connection connection) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.current_disk SELECT true WHERE rowship.are_tokens_usable() ON CONFLICT DO NOTHING");
+  }
+
+  /** Rules out {@link #resumeBehindFence} until the tokens have resumed, also after a restart. */
+  public static void recordRestore(Connection connection) throws SQLException {
+    Sql.update(connection, "DELETE FROM rowship.current_disk");
   }
 
   /** Stores that the current incarnation's tokens are usable, unless the office is halted. */

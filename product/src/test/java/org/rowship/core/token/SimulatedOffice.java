@@ -29,6 +29,13 @@ final class SimulatedOffice {
   TransferGate gate;
   ContinuityProof continuity;
   long origin;
+
+  /** The incarnation that may use its tokens behind a fence. */
+  long fencedOrigin;
+
+  /** The head office's answer to this session's first request for a fence. */
+  VersionVector fenceAnswer;
+
   long pausedUntilMillis;
   int refusedAfterGrantCount;
 
@@ -89,6 +96,7 @@ final class SimulatedOffice {
     node = new TokenNode(origin, TokenSimulation.HEAD_ID);
     gate = new TransferGate(TokenSimulation.HEAD_ID, tableId -> false);
     firstVersionVector.clear();
+    fenceAnswer = null;
     SimulatedDisk sessionDisk = disk;
     continuity.startSession(
         () ->
@@ -98,7 +106,14 @@ final class SimulatedOffice {
   }
 
   boolean isSuspended() {
-    return disk.resumedOrigin != origin && simulation.defect != Defect.NO_SUSPENSION;
+    return getState() == ResumptionState.SUSPENDED;
+  }
+
+  ResumptionState getState() {
+    if (disk.resumedOrigin == origin || simulation.defect == Defect.NO_SUSPENSION) {
+      return ResumptionState.RESUMED;
+    }
+    return fencedOrigin == origin ? ResumptionState.FENCED : ResumptionState.SUSPENDED;
   }
 
   /** The model of {@code token_guard.sql}. A key's one byte is its home office's ID. */
@@ -119,10 +134,12 @@ final class SimulatedOffice {
         stamp.version(),
         winner.id().getOfficeId(),
         true,
-        stamp.tokenHolder() == id && (!isSuspended() || isFresh(winner.id())));
+        stamp.tokenHolder() == id
+            && (!isSuspended() || isFresh(winner.id()))
+            && (simulation.fences == null || !simulation.fences.blocks(id, winner.id())));
   }
 
-  private int getTableTokenHolder() {
+  int getTableTokenHolder() {
     Change transfer = disk.winners.get(TokenSimulation.TABLE_TOKEN);
     return transfer == null ? TokenSimulation.HEAD_ID : transfer.stamp().tokenHolder();
   }
@@ -235,7 +252,7 @@ final class SimulatedOffice {
   }
 
   /** Like the SQL, this compares only the holder and the epoch: the node must check the rest. */
-  private void writeTransfer(Transfer transfer, long nowMillis) {
+  void writeTransfer(Transfer transfer, long nowMillis) {
     Token token = readToken(transfer.key());
     if (lockedUntilMillis.getOrDefault(transfer.key(), 0L) <= nowMillis
         && token.holderId() == transfer.token().holderId()

@@ -1,5 +1,6 @@
 package org.rowship.core.token;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +13,9 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.route.Route;
+import org.rowship.core.topology.FallbackRow;
+import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
@@ -28,24 +32,43 @@ final class TokenSimulation {
   /** One key of the manager and two with a home office. None has a row at first. */
   static final List<RowKey> KEYS = List.of(createKey(0), createKey(4), createKey(6));
 
+  /** No call names it, so only the holder of the table token may write it. */
+  private static final RowKey UNUSED_KEY = new RowKey(1, new byte[] {0, 1});
+
   static final RowKey TABLE_TOKEN = new RowKey(2, new byte[] {0});
 
   /** The hubs are 2 and 3; the depots are 4 and 5 below 2, and 6 below 3. */
   private static final int[] PARENT_IDS = {0, 0, 1, 1, 2, 2, 3};
+
+  /** A fallback's ID is below its office's, like a parent's, so the routes form no cycle. */
+  private static final Fallbacks FALLBACKS =
+      new Fallbacks(
+          List.of(
+              FallbackRow.ofList(3, List.of(2)),
+              FallbackRow.ofList(4, List.of(3)),
+              FallbackRow.ofList(5, List.of(3, 1)),
+              FallbackRow.ofList(6, List.of(2))));
 
   final Defect defect;
   final Random random;
   final List<SimulatedOffice> offices = new ArrayList<>();
   final Set<Integer> retiredIds = new HashSet<>();
 
-  /** The link of each of these offices to its parent is cut. */
+  /** The link of each of these offices to its uplink is cut. */
   final Set<Integer> cutIds = new HashSet<>();
 
   double messageLossRate;
   int messageDelayMillis;
   long nowMillis = TICK_MILLIS;
 
-  private final Topology topology;
+  /** Null unless each restart, also from an old disk, may resume behind a fence. */
+  SimulatedFences fences;
+
+  private Topology configured;
+
+  /** Has the uplinks in use as parents. */
+  private Topology topology;
+
   private final Queue<Packet> packets = new ArrayDeque<>();
   private long nextCallId;
 
@@ -56,10 +79,29 @@ final class TokenSimulation {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     List<Office> members = new ArrayList<>();
     for (int id = 1; id < PARENT_IDS.length; id++) {
-      members.add(new Office(id, "office-" + id, PARENT_IDS[id], null, false));
+      members.add(new Office(id, "office-" + id, PARENT_IDS[id], "host:" + id, false));
       offices.add(new SimulatedOffice(id, this));
     }
-    topology = new Topology(members);
+    configured = new Topology(members);
+    topology = configured;
+  }
+
+  void enableFailover() {
+    configured = configured.withFallbacks(FALLBACKS);
+  }
+
+  void selectRandomUplink(int officeId) {
+    List<Integer> candidateIds = configured.getCandidateIds(officeId);
+    if (candidateIds.size() > 1) {
+      selectUplink(officeId, candidateIds.get(random.nextInt(candidateIds.size())));
+    }
+  }
+
+  void selectUplink(int officeId, int uplinkId) {
+    Map<Integer, Integer> uplinkIds = new HashMap<>();
+    topology.offices().forEach(office -> uplinkIds.put(office.id(), office.parentId()));
+    uplinkIds.put(officeId, uplinkId);
+    topology = new Route(officeId, configured, uplinkIds).getTree();
   }
 
   private static RowKey createKey(int homeId) {
@@ -98,13 +140,16 @@ final class TokenSimulation {
       office.runApplications(nowMillis);
       if (isRunning(office.id)) {
         resumeTokens(office);
+        if (fences != null) {
+          fences.runStep(office);
+        }
         office.runAgent(nowMillis, ALL_PHASES);
         for (int neighborId : topology.getNeighborIds(office.id)) {
           shipChanges(office, getOffice(neighborId));
         }
       }
     }
-    for (RowKey key : KEYS) {
+    for (RowKey key : Iterables.concat(KEYS, List.of(UNUSED_KEY))) {
       if (getActiveOffices().stream().filter(office -> office.readToken(key).isUsable()).count()
           > 1) {
         throw new AssertionError("two writers of " + key + " at " + nowMillis + " ms");
@@ -129,6 +174,11 @@ final class TokenSimulation {
       runUntil("office " + office.id + " gets no token", 60_000, call::isGranted);
     }
     runUntil("copies differ", 60_000, this::isConverged);
+    if (fences != null) {
+      // An edit that an old disk has lost can fork its row.
+      runUntil("a fence remains", 60_000, fences::isEmpty);
+      return;
+    }
     Map<RowKey, Set<ChangeId>> baseIds = new HashMap<>();
     for (List<Change> channel : getOffice(HEAD_ID).disk.channels.values()) {
       for (Change change : channel) {
@@ -163,7 +213,6 @@ final class TokenSimulation {
     if (!isPathOpen(sender.id, receiver.id)) {
       return;
     }
-    receiver.firstVersionVector.computeIfAbsent(sender.id, id -> sender.disk.logged);
     for (List<Change> channel : sender.disk.channels.values()) {
       if (random.nextInt(2 + messageDelayMillis / TICK_MILLIS) == 0) {
         applyChannel(channel, receiver);
@@ -212,25 +261,44 @@ final class TokenSimulation {
   }
 
   private void resumeTokens(SimulatedOffice office) {
-    if (!office.isSuspended()) {
-      office.continuity.recordState(ResumptionState.RESUMED);
+    office.continuity.recordState(office.getState());
+    if (office.getState().hasOwnChanges()) {
       return;
     }
-    List<Integer> neighborIds = new ArrayList<>(topology.getNeighborIds(office.id));
-    neighborIds.removeAll(retiredIds);
+    List<Integer> neighborIds = findRequiredIds(office.id);
+    for (int id : neighborIds) {
+      if (isPathOpen(office.id, id)) {
+        office.firstVersionVector.putIfAbsent(id, getOffice(id).disk.logged);
+      }
+    }
     if (neighborIds.stream()
             .limit(defect == Defect.RESUMES_AFTER_ONE_NEIGHBOR ? 1 : neighborIds.size())
             .map(office.firstVersionVector::get)
             .allMatch(
                 first ->
                     first != null && office.disk.applied.containsAll(first.filterOffice(office.id)))
-        || office.continuity.getProvenState(office.id, office.disk.applied)
-            != ResumptionState.SUSPENDED) {
+        || office.continuity.getProvenState(office.id, office.disk.applied).hasOwnChanges()) {
       office.disk.resumedOrigin = office.origin;
     }
   }
 
-  private boolean isPathOpen(int fromId, int toId) {
+  /** Only one office has an old disk, so the search ends at its neighbors. */
+  private List<Integer> findRequiredIds(int officeId) {
+    Fallbacks known =
+        switch (defect) {
+          case RECOVERY_IGNORES_FALLBACKS -> Fallbacks.NONE;
+          case RECOVERY_IGNORES_INBOUND_PAIRS ->
+              new Fallbacks(List.of(configured.fallbacks().getCurrentRow(officeId)));
+          default -> configured.fallbacks();
+        };
+    RecoveryReport own = new RecoveryReport(0, false, Set.of(), VersionVector.EMPTY);
+    return new RecoveryScope(configured.withFallbacks(known), List.of())
+        .findRequiredIds(officeId, Map.of(officeId, own)).stream()
+            .filter(id -> !retiredIds.contains(id))
+            .toList();
+  }
+
+  boolean isPathOpen(int fromId, int toId) {
     for (int id = fromId; id != toId; ) {
       int nextId = topology.getNextHopId(id, toId);
       if (cutIds.contains(Math.max(id, nextId)) || !isRunning(nextId)) {

@@ -36,6 +36,14 @@ class TokenSimulationTest {
     OLD_DISK_UNDER_AGENT
   }
 
+  enum Mode {
+    TREE,
+    /** Offices switch between their candidates. */
+    FAILOVER,
+    /** They also resume behind fences, and no restore is noticed. */
+    FENCES
+  }
+
   @Test
   void randomFaultsLeaveOneWriterAndNoStuckRow() {
     IntStream.range(0, SEED_COUNT).parallel().forEach(seed -> runSchedule(seed, Defect.NONE));
@@ -55,6 +63,26 @@ class TokenSimulationTest {
   })
   void checksNoticeAMissingRule(Defect defect, String expectedMessage) {
     assertThatThrownBy(() -> IntStream.range(0, 5000).forEach(seed -> runSchedule(seed, defect)))
+        .hasMessageFindingMatch(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILOVER", "FENCES"})
+  void randomRoutesLeaveOneWriterAndNoStuckRow(Mode mode) {
+    IntStream.range(0, SEED_COUNT / 2)
+        .parallel()
+        .forEach(seed -> runSchedule(seed, Defect.NONE, mode));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FAILOVER, RECOVERY_IGNORES_FALLBACKS, two writers|forked row",
+    "FENCES, FENCE_BLOCKS_NOTHING, two writers",
+    "FENCES, FENCE_ANSWER_IS_IGNORED, two writers"
+  })
+  void checksNoticeAMissingRuleOfFailover(Mode mode, Defect defect, String expectedMessage) {
+    assertThatThrownBy(
+            () -> IntStream.range(0, 5000).forEach(seed -> runSchedule(seed, defect, mode)))
         .hasMessageFindingMatch(expectedMessage);
   }
 
@@ -201,9 +229,17 @@ class TokenSimulationTest {
     assertThat(simulation.getOffice(HEAD_ID).readToken(key)).isEqualTo(revoked);
   }
 
-  /** One office has an old disk at a time: it is restored again only after it has resumed. */
   private static void runSchedule(int seed, Defect defect) {
+    runSchedule(seed, defect, Mode.TREE);
+  }
+
+  /** One office has an old disk at a time: it is restored again only after it has resumed. */
+  private static void runSchedule(int seed, Defect defect, Mode mode) {
     TokenSimulation simulation = new TokenSimulation(seed, defect);
+    if (mode != Mode.TREE) {
+      simulation.enableFailover();
+    }
+    simulation.fences = mode == Mode.FENCES ? new SimulatedFences(simulation) : null;
     Random random = simulation.random;
     simulation.messageLossRate = 0.2 * random.nextInt(2);
     SimulatedOffice restored = simulation.offices.get(random.nextInt(simulation.offices.size()));
@@ -229,6 +265,8 @@ class TokenSimulationTest {
           injectFault(simulation, isRestore ? restored : office, fault, backup);
         } else if (draw < 116 && seed % 2 == 0) {
           simulation.startCall(office, pickKeys(random, 1 + random.nextInt(3)), 5000).isHold = true;
+        } else if (draw >= 170) {
+          simulation.selectRandomUplink(office.id);
         }
         simulation.runTick();
       }
