@@ -28,6 +28,7 @@ function listLinkFacts(office) {
 const listFacts = (office) => [
   ["Last report", office.report_age_seconds === null ? "none" : `${formatSeconds(office.report_age_seconds)} ago`],
   ["Database", office.database],
+  office.subscription && ["Subscription", office.subscription.join(", ")],
   ...(office.link ? listLinkFacts(office) : []),
   ["To apply", formatRows(office.apply_backlog_rows)],
   ["Bottleneck", formatIdentifier(office.bottleneck)],

@@ -38,7 +38,11 @@ final class MigrationOptions {
       IncompatibilityReport report = IncompatibilityFinder.findAddedObstacles(connection, tables);
       boolean canAdd = fixScript.reportFindings(report, "rowship schema apply");
       if (!canAdd) {
-        json.print(report, () -> "Nothing was changed.");
+        boolean printsScript =
+            isDryRun
+                && !fixScript.isEnabled()
+                && tables.stream().anyMatch(table -> !table.scope().isEmpty());
+        json.print(report, () -> printsScript ? report.fixScript() : "Nothing was changed.");
       }
       return canAdd;
     }

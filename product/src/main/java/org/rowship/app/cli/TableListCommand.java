@@ -19,10 +19,22 @@ final class TableListCommand extends ReportCommand {
 
   record Report(List<TableConfig> tables, List<String> beingRemoved) {
     String formatText() {
-      TextTable text = new TextTable("TABLE", "PROTECTION");
+      boolean hasScopes = tables.stream().anyMatch(table -> !table.scope().isEmpty());
+      TextTable text =
+          hasScopes
+              ? new TextTable("TABLE", "PROTECTION", "SCOPE")
+              : new TextTable("TABLE", "PROTECTION");
       for (TableConfig table : tables) {
         String condition = table.tokenCondition() == null ? "" : " if " + table.tokenCondition();
-        text.addRow(table.name(), table.token() ? "token" + condition : "none");
+        String protection = table.token() ? "token" + condition : "none";
+        if (hasScopes) {
+          text.addRow(
+              table.name(),
+              protection,
+              table.scope().isEmpty() ? "shared" : table.scope().toString());
+        } else {
+          text.addRow(table.name(), protection);
+        }
       }
       return beingRemoved.isEmpty()
           ? text.toString()

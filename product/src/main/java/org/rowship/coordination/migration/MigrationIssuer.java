@@ -174,7 +174,7 @@ public final class MigrationIssuer {
       throws SQLException {
     List<String> obstacles =
         new ArrayList<>(IncompatibilityFinder.findMigrationObstacles(connection, tableIds));
-    obstacles.addAll(ScopeChecks.findObstacles(connection, List.of()));
+    obstacles.addAll(ScopeChecks.describeObstacles(connection));
     return obstacles;
   }
 

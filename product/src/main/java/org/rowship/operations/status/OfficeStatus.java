@@ -1,5 +1,6 @@
 package org.rowship.operations.status;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
+import org.rowship.core.subset.Subscription;
 
 /**
  * One office and the link to its parent.
@@ -29,6 +31,7 @@ import org.rowship.coordination.token.TokenCall;
  * @param tokenCalls the oldest calls that have waited for a token for at least a second
  * @param release the last known one, or null
  * @param antiEntropy null if it is unknown
+ * @param subscription null for a full office
  */
 public record OfficeStatus(
     int id,
@@ -53,8 +56,8 @@ public record OfficeStatus(
     @Nullable String release,
     @Nullable AntiEntropyStatus antiEntropy,
     List<LargeTransaction> largeTransactions,
-    @Nullable OfficeHealth health) {
-
+    @Nullable OfficeHealth health,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Subscription subscription) {
   public OfficeStatus {
     // An agent of format version 1 omits the newer components, and sends last known values.
     if (database == null) {

@@ -106,6 +106,9 @@ public final class StatusText {
       return "no report yet";
     }
     List<String> notes = new ArrayList<>();
+    if (office.subscription() != null) {
+      notes.add("subscription " + office.subscription());
+    }
     if (!office.current() || office.reportAgeSeconds() >= NOTED_REPORT_AGE_SECONDS) {
       notes.add("last report " + formatSeconds(office.reportAgeSeconds()) + " ago");
     }

@@ -111,7 +111,8 @@ final class TreeAnalyzer {
         release == null ? null : release.release(),
         report.antiEntropy(),
         listLargeTransactions(office, report),
-        report.health());
+        report.health(),
+        office.isPartial() ? office.subscription() : null);
   }
 
   private static @Nullable Double findMaxLag(@Nullable Double... lags) {

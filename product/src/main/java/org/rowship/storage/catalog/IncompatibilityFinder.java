@@ -133,9 +133,7 @@ public final class IncompatibilityFinder {
           tables);
     }
     addIncompatibilitys("SELECT rowship.find_subscriber_obstacles(?::regclass[]), NULL", tables);
-    for (String message : ScopeChecks.findObstacles(connection, addedTables)) {
-      addIncompatibility(new SchemaIncompatibility(message, null));
-    }
+    ScopeChecks.findObstacles(connection, addedTables).forEach(this::addIncompatibility);
     // Renames come last, because the other fixes use the old names.
     addIncompatibilitys(
         "SELECT * FROM rowship.find_table_obstacles(?::regclass[]) ORDER BY fix ~ ' RENAME ', 1",

@@ -2,18 +2,17 @@ package org.rowship.storage.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import org.rowship.core.subset.Scope;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
@@ -24,19 +23,10 @@ public final class ScopeChecks {
 
   private static final String COLUMN =
       """
-      SELECT attname, format_type(atttypid, atttypmod),
-        (SELECT typname FROM pg_type WHERE oid = (rowship.get_base_type(atttypid, -1)).base_oid AND typnamespace = 'pg_catalog'::regnamespace),
+      SELECT format_type(atttypid, atttypmod),
+        coalesce((SELECT typname FROM pg_type WHERE oid = (rowship.get_base_type(atttypid, -1)).base_oid AND typnamespace = 'pg_catalog'::regnamespace), ''),
         attname::text = ANY (rowship.get_key_columns(attrelid))
-      FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND ARRAY[attname::text] = parse_ident(?, false)
-      """;
-
-  private static final String FOREIGN_KEYS =
-      """
-      SELECT quote_ident(conname), coalesce(pg_partition_root(conrelid), conrelid)::regclass::text,
-        coalesce(pg_partition_root(confrelid), confrelid)::regclass::text,
-        ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE (attrelid, attnum) = (conrelid, number)) FROM unnest(conkey) number),
-        ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE (attrelid, attnum) = (confrelid, number)) FROM unnest(confkey) number)
-      FROM pg_constraint WHERE contype = 'f' AND conparentid = 0 ORDER BY 2, 1
+      FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND attname = ?
       """;
 
   private final Connection connection;
@@ -44,53 +34,33 @@ public final class ScopeChecks {
   /** Each replicated or added table, by its qualified name. */
   private final Map<String, TableConfig> tablesByName = new LinkedHashMap<>();
 
-  /** The scope columns of those tables whose scope is valid or empty. */
-  private final Map<String, Set<String>> columnsByTableName = new HashMap<>();
+  /** The names of each scoped table's scope columns, as the catalog spells them. */
+  private final Map<String, List<String>> scopesByTableName = new LinkedHashMap<>();
 
-  private final List<String> obstacles = new ArrayList<>();
+  private final List<Obstacle> obstacles = new ArrayList<>();
 
-  private record ScopeColumn(String name, String declaredType, String baseType, boolean isInKey) {}
+  /** {@code isConvertible} is set if a {@link ScopeConversion} of the table removes it. */
+  private record Obstacle(String tableName, String predicate, boolean isConvertible) {}
 
-  private record ForeignKey(
-      String name,
-      String child,
-      String parent,
-      List<String> childColumns,
-      List<String> parentColumns) {}
+  private record ScopeColumn(String declaredType, String baseType, boolean isInKey) {}
 
   private ScopeChecks(Connection connection) {
     this.connection = connection;
   }
 
   /** Checks the replicated tables together with {@code addedTables}. Each message has a remedy. */
-  public static List<String> findObstacles(Connection connection, List<TableConfig> addedTables)
-      throws SQLException {
-    if (addedTables.stream().allMatch(table -> table.scope().isEmpty())
-        && !Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.table_scope)")) {
-      return List.of();
-    }
-    ScopeChecks checks = new ScopeChecks(connection);
-    for (TableConfig table :
-        Iterables.concat(
-            TableEntry.filterUserTables(TableEntry.readAll(connection)), addedTables)) {
-      TableInstaller.findName(connection, table.name())
-          .ifPresent(name -> checks.tablesByName.putIfAbsent(name, table));
-    }
-    for (Map.Entry<String, TableConfig> table : checks.tablesByName.entrySet()) {
-      checks.checkTable(table.getKey(), table.getValue());
-    }
-    Sql.forEachRow(
-        connection,
-        FOREIGN_KEYS,
-        row ->
-            checks.checkForeignKey(
-                new ForeignKey(
-                    row.getString(1),
-                    row.getString(2),
-                    row.getString(3),
-                    Sql.getStrings(row, 4),
-                    Sql.getStrings(row, 5))));
-    return checks.obstacles;
+  public static List<IncompatibilityReport.SchemaIncompatibility> findObstacles(
+      Connection connection, List<TableConfig> addedTables) throws SQLException {
+    return addedTables.stream().anyMatch(table -> !table.scope().isEmpty())
+            || SubsetStore.isInUse(connection)
+        ? new ScopeChecks(connection).checkTables(addedTables)
+        : List.of();
+  }
+
+  /** Like {@link #findObstacles} for the replicated tables alone. */
+  public static List<String> describeObstacles(Connection connection) throws SQLException {
+    return Lists.transform(
+        findObstacles(connection, List.of()), IncompatibilityReport.SchemaIncompatibility::message);
   }
 
   /** Refuses the scopes of tables that a migration is about to add. */
@@ -98,11 +68,9 @@ public final class ScopeChecks {
       throws SQLException {
     if (addedTables.stream().anyMatch(table -> !table.scope().isEmpty())) {
       checkReleases(connection, "--scope");
-      List<String> obstacles = new ArrayList<>(findObstacles(connection, addedTables));
-      obstacles.removeAll(findObstacles(connection, List.of()));
-      if (!obstacles.isEmpty()) {
-        throw new IllegalArgumentException(String.join("\n", obstacles));
-      }
+      new IncompatibilityReport(findObstacles(connection, addedTables), List.of(), "")
+          .subtract(new IncompatibilityReport(findObstacles(connection, List.of()), List.of(), ""))
+          .requireNoObstacles();
     }
   }
 
@@ -112,7 +80,7 @@ public final class ScopeChecks {
    */
   public static void checkReleases(Connection connection, String optionName) throws SQLException {
     List<String> names =
-        Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices(4)) ");
+        Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices(4))");
     if (!names.isEmpty() && !SubsetStore.isInUse(connection)) {
       throw new IllegalArgumentException(
           "%s needs release 0.4.0 at every office, and %s may have an earlier one; upgrade or retire each, and let it connect"
@@ -120,88 +88,133 @@ public final class ScopeChecks {
     }
   }
 
-  private void checkTable(String tableName, TableConfig table) throws SQLException {
-    int obstacleCount = obstacles.size();
-    Set<String> columnNames = new LinkedHashSet<>();
-    for (String name : table.scope().getColumnNames()) {
-      ScopeColumn column = findColumn(tableName, name);
-      if (column == null) {
+  private List<IncompatibilityReport.SchemaIncompatibility> checkTables(
+      List<TableConfig> addedTables) throws SQLException {
+    for (TableConfig table : TableEntry.filterUserTables(TableEntry.readAll(connection))) {
+      checkTable(table);
+    }
+    Set<String> replicatedNames = Set.copyOf(tablesByName.keySet());
+    for (TableConfig table : addedTables) {
+      checkTable(table);
+    }
+    Set<String> invalidNames =
+        obstacles.stream().map(Obstacle::tableName).collect(Collectors.toSet());
+    List<ForeignKeyColumns> foreignKeys = ForeignKeyColumns.readAll(connection);
+    for (ForeignKeyColumns key : foreignKeys) {
+      checkForeignKey(
+          key, invalidNames.contains(key.child()) || invalidNames.contains(key.parent()));
+    }
+    if (obstacles.isEmpty()) {
+      return List.of();
+    }
+    ScopeConversion conversion =
+        new ScopeConversion(
+            connection,
+            scopesByTableName,
+            Sets.difference(tablesByName.keySet(), replicatedNames),
+            foreignKeys);
+    return obstacles.stream()
+        .map(
+            obstacle ->
+                new IncompatibilityReport.SchemaIncompatibility(
+                    requireNonNull(tablesByName.get(obstacle.tableName()))
+                        .scope()
+                        .describeError(
+                            "the scope of table "
+                                + obstacle.tableName()
+                                + " "
+                                + obstacle.predicate()),
+                    obstacle.isConvertible() ? conversion.findScript(obstacle.tableName()) : null))
+        .toList();
+  }
+
+  /** Other checks report a table that is missing or already replicated. */
+  private void checkTable(TableConfig table) throws SQLException {
+    String tableName = TableInstaller.findName(connection, table.name()).orElse(null);
+    if (tableName == null
+        || tablesByName.putIfAbsent(tableName, table) != null
+        || table.scope().isEmpty()) {
+      return;
+    }
+    List<String> columnNames = new ArrayList<>();
+    for (String configuredName : table.scope().getColumnNames()) {
+      String name = parseName(configuredName);
+      if (columnNames.contains(name)) {
         addObstacle(
-            tableName,
-            "names the column %s, which does not exist; name columns of the primary key"
-                .formatted(name));
-      } else if (!columnNames.add(column.name())) {
-        addObstacle(tableName, "names the column %s twice; remove one".formatted(name));
-      } else if (!SCOPE_TYPES.contains(column.baseType())) {
-        addObstacle(
-            tableName,
-            "has the column %s of type %s; use a smallint, integer, bigint, text or varchar column"
-                .formatted(name, column.declaredType()));
-      } else if (!column.isInKey()) {
-        addObstacle(
-            tableName,
-            "has the column %s, which is not in the primary key; add it to that key, and keep the earlier key as a UNIQUE constraint"
-                .formatted(name));
+            tableName, false, "names the column %s twice; remove one".formatted(configuredName));
+      } else {
+        columnNames.add(name);
+        checkColumn(tableName, name);
       }
     }
     if (columnNames.size() > Scope.MAX_COLUMN_COUNT) {
       addObstacle(
           tableName,
+          false,
           "has %d columns; name at most %d".formatted(columnNames.size(), Scope.MAX_COLUMN_COUNT));
     }
-    if (table.token() && !table.scope().isEmpty()) {
+    if (table.token()) {
       addObstacle(
           tableName,
+          false,
           "cannot be combined with tokens, because a token's first holder may not hold its row; omit the scope or the tokens");
     }
-    if (obstacles.size() == obstacleCount) {
-      columnsByTableName.put(tableName, columnNames);
+    scopesByTableName.put(tableName, columnNames);
+  }
+
+  /** Reads a column's name as SQL does. */
+  static String parseName(String configuredName) {
+    return configuredName.matches("(?s)\".+\"")
+        ? configuredName.substring(1, configuredName.length() - 1).replace("\"\"", "\"")
+        : Ascii.toLowerCase(configuredName);
+  }
+
+  private void checkColumn(String tableName, String name) throws SQLException {
+    ScopeColumn column =
+        Sql.queryFirst(
+                connection,
+                COLUMN,
+                row -> new ScopeColumn(row.getString(1), row.getString(2), row.getBoolean(3)),
+                tableName,
+                name)
+            .orElse(null);
+    if (column == null) {
+      addObstacle(
+          tableName,
+          true,
+          "names the column %s, which does not exist; add it to the table and its primary key, or correct the name"
+              .formatted(name));
+    } else if (!SCOPE_TYPES.contains(column.baseType())) {
+      addObstacle(
+          tableName,
+          false,
+          "has the column %s of type %s; use a smallint, integer, bigint, text or varchar column"
+              .formatted(name, column.declaredType()));
+    } else if (!column.isInKey()) {
+      addObstacle(
+          tableName,
+          true,
+          "has the column %s, which is not in the primary key; add it to that key, and keep the earlier key as a UNIQUE constraint"
+              .formatted(name));
     }
   }
 
-  private @Nullable ScopeColumn findColumn(String tableName, String name) throws SQLException {
-    return Sql.queryFirst(
-            connection,
-            COLUMN,
-            row ->
-                new ScopeColumn(
-                    row.getString(1),
-                    row.getString(2),
-                    String.valueOf(row.getString(3)),
-                    row.getBoolean(4)),
-            tableName,
-            name)
-        .orElse(null);
-  }
-
-  /**
-   * An office must hold a referenced row wherever it holds the referencing one, and between scoped
-   * tables also the reverse.
-   */
-  private void checkForeignKey(ForeignKey key) {
-    Set<String> childScope = columnsByTableName.get(key.child());
-    Set<String> parentScope = columnsByTableName.get(key.parent());
-    if (childScope == null || parentScope == null || parentScope.isEmpty()) {
+  /** The pairing of the columns is checked only once both scopes are valid. */
+  private void checkForeignKey(ForeignKeyColumns key, boolean hasInvalidScope) {
+    List<String> childScope = scopesByTableName.get(key.child());
+    List<String> parentScope = scopesByTableName.get(key.parent());
+    if (parentScope == null || !tablesByName.containsKey(key.child())) {
       return;
-    }
-    Set<String> unpairedChildColumns = new HashSet<>(childScope);
-    Set<String> unpairedParentColumns = new HashSet<>(parentScope);
-    for (int index = 0; index < key.childColumns().size(); index++) {
-      String childColumn = key.childColumns().get(index);
-      String parentColumn = key.parentColumns().get(index);
-      if (childScope.contains(childColumn) && parentScope.contains(parentColumn)) {
-        unpairedChildColumns.remove(childColumn);
-        unpairedParentColumns.remove(parentColumn);
-      }
-    }
-    if (childScope.isEmpty()) {
+    } else if (childScope == null) {
       addObstacle(
           key.parent(),
+          false,
           "would leave rows of the shared table %s without the rows that its foreign key %s references; give %1$s the same scope, or drop that foreign key"
               .formatted(key.child(), key.name()));
-    } else if (!unpairedChildColumns.isEmpty() || !unpairedParentColumns.isEmpty()) {
+    } else if (!hasInvalidScope && !key.pairsScopes(childScope, parentScope)) {
       addObstacle(
           key.child(),
+          false,
           "must be paired with that of %s in the foreign key %s; make it reference (%s) with (%s), besides the other key columns"
               .formatted(
                   key.parent(),
@@ -211,10 +224,7 @@ public final class ScopeChecks {
     }
   }
 
-  private void addObstacle(String tableName, String predicate) {
-    obstacles.add(
-        requireNonNull(tablesByName.get(tableName))
-            .scope()
-            .describeError("the scope of table " + tableName + " " + predicate));
+  private void addObstacle(String tableName, boolean isConvertible, String predicate) {
+    obstacles.add(new Obstacle(tableName, predicate, isConvertible));
   }
 }

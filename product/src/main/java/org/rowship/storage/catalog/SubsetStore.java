@@ -59,10 +59,10 @@ public final class SubsetStore {
     if (!scope.isEmpty()) {
       Sql.update(
           connection,
-          "INSERT INTO rowship.table_scope VALUES (?, ARRAY(SELECT array_position(rowship.get_key_columns(?::regclass), (parse_ident(name))[1]) - 1 FROM unnest(?::text[]) name))",
+          "INSERT INTO rowship.table_scope VALUES (?, ARRAY(SELECT array_position(rowship.get_key_columns(?::regclass), name) - 1 FROM unnest(?::text[]) name))",
           tableId,
           tableName,
-          scope.getColumnNames().toArray(String[]::new));
+          scope.getColumnNames().stream().map(ScopeChecks::parseName).toArray(String[]::new));
     }
   }
 }
