@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.concurrent.Future;
 import org.rowship.coordination.recovery.HistoryContext;
 import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.coordination.recovery.RecoveryStateReader;
 import org.rowship.coordination.recovery.SampleClient;
 import org.rowship.coordination.token.Suspension;
+import org.rowship.core.change.Change;
 import org.rowship.core.conflict.MergeBarrier;
 import org.rowship.core.route.Route;
 import org.rowship.core.route.RouteTable;
+import org.rowship.core.subset.Scope;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.token.LinkPeers;
 import org.rowship.core.topology.Office;
@@ -46,6 +49,7 @@ final class Agent implements OfficeProgress {
   final FakeHistoryStore historyStore;
   final HistoryGuard historyGuard;
   final Peers peers;
+  final RowRecoveryModel rowRecovery;
   final RouteTable routes;
   final Suspension suspension;
   final ContinuityProof continuity;
@@ -107,6 +111,15 @@ final class Agent implements OfficeProgress {
         new HistoryGuard(
             new HistoryContext(this, log, marks, historyStore, sampleClient, ticker),
             this::captureCommitted);
+    SubsetContext subsets =
+        new SubsetContext(
+            getTopology().getSubscription(officeId),
+            this::getTopology,
+            () -> this::findScope,
+            FILTERED_CHUNK_BYTES);
+    rowRecovery =
+        new RowRecoveryModel(
+            this, context, new RecoveryStateReader(this, subsets.surplus, snapshotReceiver));
     // Only the session with a retired office reads the catalog.
     LocalOffice local =
         new LocalOffice(
@@ -121,11 +134,7 @@ final class Agent implements OfficeProgress {
             snapshotSender,
             snapshotReceiver,
             new ObservedHistoryCheck(officeId, historyGuard, marks, environment),
-            new SubsetContext(
-                getTopology().getSubscription(officeId),
-                this::getTopology,
-                () -> TableId::findScope,
-                FILTERED_CHUNK_BYTES),
+            subsets,
             ticker);
     peers = new Peers(local, routes, link -> null, taskStarter);
 
@@ -145,6 +154,19 @@ final class Agent implements OfficeProgress {
             ticker,
             environment.random().nextLong());
     reports.serveReports(suspension::createReport);
+  }
+
+  /** A scope is sometimes unknown, as before the migration that adds its table. */
+  private Scope findScope(Change change) {
+    Scope scope = TableId.findScope(change);
+    if (scope.isShared() || environment.hasFault(Fault.SKIP_SEGMENT_FILTER)) {
+      return Scope.SHARED;
+    } else if (applier.isBlocked(getOfficeId())) {
+      return null;
+    }
+    return environment.hasFault(Fault.FILTER_BY_FIRST_COLUMN)
+        ? new Scope(scope.keyIndexes().subList(0, 1))
+        : scope;
   }
 
   void commitLog() throws SQLException {

@@ -23,6 +23,13 @@ record AntiEntropy(Agent agent, Network network) {
   /** Serves the requests for each neighbor that has the same changes. Returns whether any ended. */
   boolean runComparisons() throws Exception {
     FakeHistoryStore store = agent.historyStore;
+    if (agent.server.environment.history().hasRecoveredRows() && agent.hasRows()) {
+      // Each merged snapshot requests a comparison, which only a row recovery needs.
+      agent.getNeighborIds().stream()
+          .map(network::getAgent)
+          .filter(this::isComparable)
+          .forEach(this::tryRepairRows);
+    }
     if (agent.server.getDisk().requests.isEmpty() || !agent.hasRows()) {
       return false;
     }
@@ -97,7 +104,9 @@ record AntiEntropy(Agent agent, Network network) {
     for (RowKey key : Sets.union(ownHeads.keySet(), peerHeads.keySet())) {
       List<Change> own = ownHeads.getOrDefault(key, List.of());
       List<Change> other = peerHeads.getOrDefault(key, List.of());
-      if (collectStamps(own).equals(collectStamps(other))) {
+      if (collectStamps(own).equals(collectStamps(other))
+          || !agent.server.getDisk().holdsKey(key)
+          || !peer.server.getDisk().holdsKey(key)) {
         continue;
       } else if (agent.server.isLocked(key) || peer.server.isLocked(key)) {
         return false;

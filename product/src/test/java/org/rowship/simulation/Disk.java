@@ -16,6 +16,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History.Sample;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.LogAppender;
@@ -52,6 +53,7 @@ final class Disk {
 
   int lastTransactionId;
   boolean hasRows;
+  Subscription subscription = Subscription.NONE;
 
   /** The office recovers at once, so no copy has this. */
   Halt halt;
@@ -82,6 +84,7 @@ final class Disk {
     copy.lastCounter = lastCounter;
     copy.lastTransactionId = lastTransactionId;
     copy.hasRows = hasRows;
+    copy.subscription = subscription;
     copy.visibleIds.addAll(visibleIds);
     copy.lastTransaction = lastTransaction;
     return copy;
@@ -97,13 +100,20 @@ final class Disk {
     return outbox.stream().map(Transaction::getVersionVector).reduce(applied, VersionVector::union);
   }
 
-  /** Returns whether the change {@code id} is visible or in the log. */
-  boolean holdsChange(ChangeId id) {
+  boolean holdsKey(RowKey key) {
+    return TableId.holdsKey(subscription, key);
+  }
+
+  /** Returns whether {@code change} is visible or in the log. */
+  boolean holdsChange(Change change) {
+    ChangeId id = change.id();
     return visibleIds.contains(id)
-        || entries.values().stream()
-            .map(LogEntry::segment)
-            .anyMatch(
-                segment ->
-                    segment.origin() == id.origin() && segment.counters().contains(id.counter()));
+        || (holdsKey(change.key())
+            && entries.values().stream()
+                .map(LogEntry::segment)
+                .anyMatch(
+                    segment ->
+                        segment.origin() == id.origin()
+                            && segment.counters().contains(id.counter())));
   }
 }

@@ -97,7 +97,7 @@ final class FailureInjector {
             .moveOffice(
                 network.getAgent(Membership.HEAD_ID).server,
                 officeId,
-                environment.random().nextInt(Membership.HEAD_ID, officeId))) {
+                environment.membership().pickParentId(officeId, environment.random()))) {
       environment.trace().recordEvent(Trace.Event.OFFICE_MOVED);
     }
   }
@@ -113,12 +113,24 @@ final class FailureInjector {
     }
   }
 
+  /** A first copy never comes from a partial office. */
+  private boolean lacksFullCopy(int officeId, Disk disk) {
+    return environment.membership().hasPartialOffices()
+        && network.getAgents().stream()
+            .filter(other -> !other.server.getDisk().subscription.isPartial())
+            .noneMatch(
+                other ->
+                    (other.getOfficeId() == officeId ? disk : other.server.database.durable)
+                        .hasRows);
+  }
+
   /**
    * Returns false if that would destroy the last copy of a change on which a surviving one builds.
    */
   private boolean tryReplaceDisk(Agent agent, Disk disk, boolean keepsOrigin) throws SQLException {
     int officeId = agent.getOfficeId();
     network.closeLinks(officeId);
+    disk.subscription = environment.membership().getSubscription(officeId);
     List<Disk> disks = new ArrayList<>(List.of(disk));
     for (Agent other : network.getAgents()) {
       if (other.getOfficeId() != officeId) {
@@ -130,6 +142,7 @@ final class FailureInjector {
     Set<ChangeId> remainingIds = history.collectHeldIds(disks);
     // A snapshot whose chunks are stored may or may not be merged later.
     if (remainingIds.isEmpty()
+        || lacksFullCopy(officeId, disk)
         || !history.isClosed(remainingIds)
         || !disks.stream()
             .flatMap(other -> other.chunks.keySet().stream())

@@ -60,6 +60,10 @@ final class FakeApplier {
     blockedChannels.add(channel);
   }
 
+  boolean isBlocked(int channel) {
+    return blockedChannels.contains(channel);
+  }
+
   void unblockChannels() {
     blockedChannels.clear();
   }

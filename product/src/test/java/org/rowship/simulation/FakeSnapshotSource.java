@@ -30,7 +30,7 @@ record FakeSnapshotSource(Server server, FakeLogStorage storage, FakeHistoryStor
         disk.getVisibleVersionVector().subtract(historyStore.readDoubtfulClaims().intersect(since));
     List<Change> changes = selectChanges(since, subscription);
     long payloadId = server.environment.random().nextLong();
-    server.environment.history().recordSnapshot(payloadId, disk);
+    server.environment.history().recordSnapshot(payloadId, disk, subscription);
     SnapshotHeader header =
         new SnapshotHeader(
             since,
@@ -74,7 +74,9 @@ record FakeSnapshotSource(Server server, FakeLogStorage storage, FakeHistoryStor
       row.supersededIds()
           .forEach(id -> changes.add(createReference(SnapshotRole.SUPERSEDED_LOSER, key, id, 1)));
     }
-    changes.removeIf(change -> !subscription.holdsKey(change.key(), TableId.findScope(change)));
+    if (!server.environment.hasFault(Fault.SKIP_SNAPSHOT_FILTER)) {
+      changes.removeIf(change -> !subscription.holdsKey(change.key(), TableId.findScope(change)));
+    }
     return changes;
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.RecoveredChanges;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.shipping.Message;
@@ -113,12 +114,14 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
             .filter(row -> row.missingBases().keySet().stream().anyMatch(covered::contains))
             .map(row -> row.winner().key())
             .filter(key -> !rows.containsKey(key))
+            .filter(key -> TableId.holdsKey(header.subscription(), key))
             .toList();
     if (Stream.of(rows.keySet(), omittedKeys, Lists.transform(supersededLosers, Change::key))
         .flatMap(Collection::stream)
         .anyMatch(server::isLocked)) {
       return;
     }
+    VersionVector addition = computeAddition(header, rows.values());
     RowWriter writer = new RowWriter(server);
     VersionVector replaced = covered.subtract(historyStore.readRepairedChanges(senderId));
     rows.forEach(
@@ -133,17 +136,39 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
           key -> writer.mergeRow(key, heads -> heads.mergeOmittedSnapshot(covered::contains)));
     }
     supersededLosers.forEach(writer::insertSupersededLoser);
-    logStartAddition = covered.subtract(context.log().getLogged());
+    logStartAddition = addition.subtract(context.log().getLogged());
     SnapshotSamples samples = new SnapshotSamples(senderId, id -> !writer.isKnown(id));
     rows.values().forEach(samples::recordChanges);
     storage.assignSnapshot(context.officeId(), header);
     writer.commitRows(
         server.environment.history().getSnapshotIds(header.chunkedPayload().id()),
-        covered,
+        addition,
         logStartAddition);
     samples.listSamples().forEach(historyStore::insertSnapshotSample);
     storage.flushCommits();
-    context.applied().add(covered);
+    context.applied().add(addition);
+  }
+
+  private VersionVector computeAddition(SnapshotHeader header, Collection<List<Change>> rows) {
+    RecoveredChanges recovered = new RecoveredChanges(header, senderId, context.applied().get());
+    if (!server.environment.membership().getSubscription(senderId).isPartial()
+        || !recovered.hasSurplus()) {
+      return header.covered();
+    }
+    server.environment.history().recordRowRecovery();
+    server.environment.trace().hasRecoveredRows = true;
+    rows.forEach(recovered::recordBlock);
+    for (Row row : server.getDisk().rows.values()) {
+      row.missingBases()
+          .keySet()
+          .forEach(
+              base ->
+                  recovered.recordMissingBase(
+                      base, row.winner().key(), TableId.findScope(row.winner())));
+    }
+    return server.environment.hasFault(Fault.CLAIM_WHOLE_SURPLUS)
+        ? header.covered()
+        : recovered.getAddition();
   }
 
   @Override

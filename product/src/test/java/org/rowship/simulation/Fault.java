@@ -1,5 +1,7 @@
 package org.rowship.simulation;
 
+import java.util.EnumSet;
+
 /** A defect that a test plants in the simulated office, and the promise that it must break. */
 enum Fault {
   CLOSE_OPEN_GAPS(Promise.NO_LOSS),
@@ -20,6 +22,18 @@ enum Fault {
   IGNORE_MOVES_BESIDE_MARK(Promise.NO_FALSE_CONFLICT, Schedule.MOVES),
   SKIP_STAGING(Promise.ROLLBACK_RETENTION, Schedule.ROLLBACK),
   PUBLISH_LOGGED_LOSERS(Promise.NO_FALSE_CONFLICT, Schedule.WHOLE_ROUNDS),
+
+  // Each of these removes one rule of row subsets.
+  WRITE_OUTSIDE_SUBSCRIPTION(Promise.HELD_ROWS, Schedule.MOVES),
+  SKIP_SEGMENT_FILTER(Promise.HELD_ROWS, Schedule.MOVES),
+  SKIP_SNAPSHOT_FILTER(Promise.HELD_ROWS, Schedule.MOVES),
+  FILTER_BY_FIRST_COLUMN(Promise.NO_FALSE_CLAIM, Schedule.MOVES),
+  DROP_FILTERED_SAMPLES(Promise.ROLLBACK_RETENTION, Schedule.WHOLE_ROUNDS),
+  SEND_SURPLUS_AT_ONCE(Promise.COMMIT_ORDER, Schedule.MOVES),
+  CLAIM_WHOLE_SURPLUS(Promise.NO_FALSE_CLAIM, Schedule.WHOLE_ROUNDS),
+
+  SKIP_ROW_RECOVERY(Promise.CONVERGENCE, Schedule.WHOLE_ROUNDS),
+  CLOSE_BEFORE_SNAPSHOTS(Promise.NO_LOSS, Schedule.WHOLE_ROUNDS),
 
   // Each of these removes one rule of merging.
   MERGE_AT_EACH_OFFICE(Promise.MERGE_TERMINATION, Schedule.MERGES),
@@ -50,5 +64,9 @@ enum Fault {
   Fault(Promise brokenPromise, Schedule schedule) {
     this.brokenPromise = brokenPromise;
     this.schedule = schedule;
+  }
+
+  boolean needsSubsets() {
+    return EnumSet.range(WRITE_OUTSIDE_SUBSCRIPTION, CLOSE_BEFORE_SNAPSHOTS).contains(this);
   }
 }

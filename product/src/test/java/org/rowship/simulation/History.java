@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.Loser;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 
@@ -46,8 +48,47 @@ final class History {
 
   private final Map<Integer, VersionVector> lostByOfficeId = new HashMap<>();
 
+  private VersionVector closed = VersionVector.EMPTY;
+  private boolean hasPartialOffices;
+  private boolean hasRecoveredRows;
+
   History(Set<Promise> promises) {
-    this.promises = promises;
+    this.promises = new HashSet<>(promises);
+  }
+
+  /** From now on, a disk can have a change without the earlier commits of its origin. */
+  void recordPartialOffices() {
+    hasPartialOffices = true;
+  }
+
+  /** Recovered rows lose their transactions, and an ancestor can become a loser. */
+  void recordRowRecovery() {
+    check(
+        Promise.COMMIT_ORDER,
+        edits.hasRollback() || !lostByOfficeId.isEmpty(),
+        () -> "rows are recovered, although no write was lost");
+    hasRecoveredRows = true;
+    promises.removeAll(
+        EnumSet.of(
+            Promise.COMMIT_ORDER,
+            Promise.EXACTLY_ONCE,
+            Promise.CONFLICT_DETECTION,
+            Promise.NO_FALSE_CONFLICT,
+            Promise.MERGE_RESULT,
+            Promise.MERGE_RETENTION));
+  }
+
+  boolean hasRecoveredRows() {
+    return hasRecoveredRows;
+  }
+
+  /** Row recovery has added {@code counters} to the version vector without their changes. */
+  void recordClosedCounters(VersionVector counters) {
+    closed = closed.union(counters);
+  }
+
+  private boolean isHeld(Disk disk, ChangeId id) {
+    return disk.holdsKey(savedChanges.get(id).key());
   }
 
   void recordCommit(List<Change> transaction, List<Change> previousTransaction) {
@@ -69,13 +110,18 @@ final class History {
         .allMatch(
             id -> {
               ChangeId base = savedChanges.get(id).base();
-              return ids.containsAll(requiredIds.get(id))
+              return (hasPartialOffices || ids.containsAll(requiredIds.get(id)))
                   && (base.equals(ChangeId.NONE) || ids.contains(base));
             });
   }
 
-  void recordSnapshot(long payloadId, Disk disk) {
-    snapshotIds.put(payloadId, new HashSet<>(disk.visibleIds));
+  void recordSnapshot(long payloadId, Disk disk, Subscription subscription) {
+    snapshotIds.put(
+        payloadId,
+        new HashSet<>(
+            Sets.filter(
+                disk.visibleIds,
+                id -> TableId.holdsKey(subscription, savedChanges.get(id).key()))));
   }
 
   void recordRestore(Disk restored, List<Disk> earlierDisks) {
@@ -108,7 +154,7 @@ final class History {
 
   Set<ChangeId> collectHeldIds(List<Disk> disks) {
     return savedChanges.keySet().stream()
-        .filter(id -> disks.stream().anyMatch(disk -> disk.holdsChange(id)))
+        .filter(id -> disks.stream().anyMatch(disk -> disk.holdsChange(savedChanges.get(id))))
         .collect(Collectors.toSet());
   }
 
@@ -117,7 +163,7 @@ final class History {
       for (ChangeId id : Sets.difference(savedChanges.keySet(), disk.visibleIds)) {
         check(
             Promise.NO_FALSE_CLAIM,
-            !disk.applied.contains(id),
+            !disk.applied.contains(id) || !isHeld(disk, id) || closed.contains(id),
             () -> id + " is in the applied version vector, but not in the tables");
       }
     }
@@ -125,7 +171,27 @@ final class History {
 
   void checkNoLoss(Disk disk, Set<ChangeId> expectedIds) {
     expectedIds.forEach(
-        id -> check(Promise.NO_LOSS, disk.visibleIds.contains(id), () -> id + " is missing"));
+        id ->
+            check(
+                Promise.NO_LOSS,
+                !isHeld(disk, id)
+                    || (hasRecoveredRows
+                        ? isStoredOrReplaced(disk, id)
+                        : disk.visibleIds.contains(id)),
+                () -> id + " is missing"));
+  }
+
+  private boolean isStoredOrReplaced(Disk disk, ChangeId id) {
+    Row row = disk.rows.get(savedChanges.get(id).key());
+    return row != null
+        && row.toHeads().getHeads().stream().anyMatch(head -> descendsFrom(head.id(), id));
+  }
+
+  void checkHeldRows(Disk disk) {
+    check(
+        Promise.HELD_ROWS,
+        disk.rows.keySet().stream().allMatch(disk::holdsKey),
+        () -> disk.rows.keySet() + " are not all in the subscription " + disk.subscription);
   }
 
   void checkExactlyOnce(Disk disk, List<Change> changes) {
@@ -149,7 +215,7 @@ final class History {
     for (ChangeId id : savedChanges.keySet()) {
       check(
           Promise.DURABLE_CONFIRMATION,
-          durable.visibleIds.contains(id) || !confirmed.contains(id),
+          durable.visibleIds.contains(id) || !confirmed.contains(id) || closed.contains(id),
           () -> id + " is confirmed, but the parent's durable tables lack it");
     }
   }
@@ -161,11 +227,12 @@ final class History {
     for (ChangeId id : savedChanges.keySet()) {
       if (id.getOfficeId() == officeId
           && !restoredIds.contains(id)
+          && !closed.contains(id)
           && !database.visible.visibleIds.contains(id)
           && !database.durable.visibleIds.contains(id)) {
         check(
             Promise.TOKEN_SUSPENSION,
-            allDisks.stream().noneMatch(other -> other.holdsChange(id)),
+            allDisks.stream().noneMatch(other -> other.holdsChange(savedChanges.get(id))),
             () -> "office " + officeId + " uses its tokens without its surviving change " + id);
       }
     }
@@ -197,7 +264,8 @@ final class History {
     for (ChangeId id : newIds) {
       check(
           Promise.COMMIT_ORDER,
-          disk.visibleIds.containsAll(requiredIds.get(id)),
+          requiredIds.get(id).stream()
+              .allMatch(required -> disk.visibleIds.contains(required) || !isHeld(disk, required)),
           () -> id + " is visible without all of " + requiredIds.get(id));
     }
   }
@@ -206,7 +274,7 @@ final class History {
     Function<Disk, Map<RowKey, List<?>>> describe =
         source ->
             Maps.transformValues(
-                source.rows,
+                Maps.filterKeys(source.rows, disk::holdsKey),
                 row ->
                     List.of(
                         row.winner().stamp(),
@@ -216,6 +284,10 @@ final class History {
         Promise.CONVERGENCE,
         describe.apply(disk).equals(describe.apply(other)),
         () -> describe.apply(disk) + " differs from " + describe.apply(other));
+    check(
+        Promise.CONVERGENCE,
+        !hasPartialOffices || disk.applied.equals(other.applied),
+        () -> "the version vector " + disk.applied + " differs from " + other.applied);
   }
 
   /** Checks the rows of {@code writtenKeys} and of the changes {@code newIds}. */

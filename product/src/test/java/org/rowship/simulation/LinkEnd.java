@@ -1,6 +1,7 @@
 package org.rowship.simulation;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -146,6 +147,7 @@ final class LinkEnd implements Link {
     List<Message> messages = MessageCodec.decodeFrame(plainFrame);
     for (Message message : messages) {
       hasAcceptedHello |= message instanceof Message.Progress;
+
       if (message instanceof Message.SegmentData data) {
         environment.history().checkNoEcho(collectIds(data.segment()), receivedIds);
       } else if (message instanceof Message.Chunk chunk
@@ -163,6 +165,7 @@ final class LinkEnd implements Link {
   public void close(String reason) {
     if (!isClosed) {
       isClosed = true;
+
       session.onClose(reason);
       session.close();
       decompressor.close();
@@ -179,6 +182,11 @@ final class LinkEnd implements Link {
       local.writer.append(peerId, List.of(), List.of(data.segment()));
       session.onFrame(
           encodeFrame(List.of(new Message.SnapshotOffer(VersionVector.EMPTY))).bytes().array());
+    } else if (environment.hasFault(Fault.DROP_FILTERED_SAMPLES)) {
+      session.onFrame(
+          encodeFrame(Lists.transform(frame.messages(), LinkEnd::dropFilteredSamples))
+              .bytes()
+              .array());
     } else if (environment.hasFault(Fault.FORGET_SOURCE)) {
       // The session has missed frames of the compressed stream, so it gets the others plain.
       session.onFrame(frame.plainBytes().array());
@@ -200,6 +208,12 @@ final class LinkEnd implements Link {
       }
     }
     deliveredMessages.clear();
+  }
+
+  private static Message dropFilteredSamples(Message message) {
+    return message instanceof Message.SegmentData data
+        ? new Message.SegmentData(data.segment().withFilteredSamples(List.of()))
+        : message;
   }
 
   private static Frame encodeFrame(List<Message> messages) {

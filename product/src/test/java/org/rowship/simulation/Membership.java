@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.FallbackRow;
 import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.Office;
@@ -47,6 +48,42 @@ final class Membership {
       rows.add(FallbackRow.ofList(id, random.ints(2, HEAD_ID, id).distinct().boxed().toList()));
     }
     fallbacks = new Fallbacks(rows);
+  }
+
+  /**
+   * Keeps {@code fullCount} offices, and adds partial ones that subscribe to one or two of the
+   * sites.
+   */
+  void addPartialOffices(int fullCount, int partialCount, Random random) {
+    initialOffices.subList(fullCount, initialOffices.size()).clear();
+    for (int id = fullCount + 1; id <= fullCount + partialCount; id++) {
+      List<String> sites =
+          random
+              .ints(1 + random.nextInt(2), 0, TableId.SITE_COUNT)
+              .mapToObj(String::valueOf)
+              .toList();
+      initialOffices.add(
+          new Office(
+              id, "office" + id, pickParentId(id, random), null, false, Subscription.of(sites)));
+    }
+  }
+
+  int getOfficeCount() {
+    return initialOffices.size();
+  }
+
+  Subscription getSubscription(int officeId) {
+    return initialOffices.get(officeId - HEAD_ID).subscription();
+  }
+
+  boolean hasPartialOffices() {
+    return getSubscription(getOfficeCount()).isPartial();
+  }
+
+  /** Returns a full office with a lower ID. The partial ones have the highest. */
+  int pickParentId(int officeId, Random random) {
+    int fullCount = (int) initialOffices.stream().filter(office -> !office.isPartial()).count();
+    return random.nextInt(HEAD_ID, Math.min(officeId, fullCount + 1));
   }
 
   boolean hasFallbacks() {

@@ -49,6 +49,7 @@ final class Network {
    * Starts the database under a new origin. It logs the whole outbox before it meets a neighbor.
    */
   void startIncarnation(int officeId, Disk disk, ContinuityProof continuity) throws SQLException {
+    disk.subscription = environment.membership().getSubscription(officeId);
     long origin =
         (long) officeId << ChangeId.INCARNATION_BITS
             | environment.random().nextLong(1L << ChangeId.INCARNATION_BITS);

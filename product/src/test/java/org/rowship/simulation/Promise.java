@@ -6,6 +6,8 @@ enum Promise {
   NO_LOSS,
   /** An applied version vector contains no saved change that the tables do not show. */
   NO_FALSE_CLAIM,
+  /** A partial office stores no key outside its subscription. */
+  HELD_ROWS,
   /** No change is applied at an office where it is visible. */
   EXACTLY_ONCE,
   /** No segment returns on the link on which it arrived, and a converged network is silent. */

@@ -113,6 +113,7 @@ final class RowWriter {
           disk.logStart = disk.logStart.union(logStart);
           disk.hasRows = true;
         });
+    environment.history().checkHeldRows(server.getDisk());
     environment.history().checkAppliedVersionVector(server.getDisk());
     environment.history().checkCommitOrder(server.getDisk(), newIds);
     environment.history().checkConflictDetection(server.getDisk(), writtenRows.keySet(), newIds);

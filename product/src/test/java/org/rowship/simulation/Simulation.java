@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.shipping.HelloExchange;
 import org.rowship.core.token.ContinuityProof;
@@ -34,7 +35,7 @@ final class Simulation {
   private final FailureInjector failures;
   private final RollbackInjector rollbacks;
   private final AccountWorkload accounts;
-  private final int officeCount;
+  private int officeCount;
   private final int keyCount;
 
   /** One in this many steps is a failure. */
@@ -59,6 +60,16 @@ final class Simulation {
     failures = new FailureInjector(environment, network);
     rollbacks = new RollbackInjector(environment, network);
     accounts = new AccountWorkload(environment);
+  }
+
+  /** Replaces some offices by partial ones. It precedes {@link #withFailover}. */
+  Simulation withSubsets() {
+    // A memory rollback can leave two full offices without rows.
+    int fullCount = schedule == Schedule.ROLLBACK ? 3 : 1 + random.nextInt(3);
+    environment.membership().addPartialOffices(fullCount, 1 + random.nextInt(4), random);
+    officeCount = environment.membership().getOfficeCount();
+    history.recordPartialOffices();
+    return this;
   }
 
   /** Lets each office switch to any of its candidates at any step, beside the schedule's faults. */
@@ -240,7 +251,15 @@ final class Simulation {
   }
 
   private void writeShipment(Agent agent) {
-    agent.server.writeRow(TableId.SHIPMENT.createKey(random.nextInt(keyCount)));
+    int index = random.nextInt(keyCount);
+    RowKey key =
+        environment.membership().hasPartialOffices()
+            ? TableId.createScopedKey(index)
+            : TableId.SHIPMENT.createKey(index);
+    if (agent.server.getDisk().holdsKey(key)
+        || environment.hasFault(Fault.WRITE_OUTSIDE_SUBSCRIPTION)) {
+      agent.server.writeRow(key);
+    }
   }
 
   private void toggleChannel(Agent agent) {
@@ -263,7 +282,10 @@ final class Simulation {
       case 12, 13 -> agent.applier.endBatch();
       case 14, 15 -> agent.advanceSnapshots();
       case 16 -> network.updateLinks(agent);
-      case 17 -> updateSuspension(agent);
+      case 17 -> {
+        updateSuspension(agent);
+        agent.rowRecovery.runStep(network);
+      }
       case 18, 19 -> runPeriodicJob(agent);
       case 20 -> {
         if (schedule != Schedule.ROLLBACK) {
@@ -317,6 +339,7 @@ final class Simulation {
       }
       silentCount = isActive || frameCount != environment.trace().frameCount ? 0 : silentCount + 1;
     }
+
     return silentCount == SILENT_ROUND_COUNT;
   }
 
@@ -336,6 +359,7 @@ final class Simulation {
     isActive |= agent.advanceSnapshots();
     agent.deleteFinishedSnapshots();
     isActive |= new AntiEntropy(agent, network).runComparisons();
+    isActive |= agent.rowRecovery.runStep(network);
     agent.flushLog();
     updateSuspension(agent);
     for (LinkEnd end : network.getLinkEnds(agent.getOfficeId())) {
@@ -359,6 +383,7 @@ final class Simulation {
         Sets.union(history.collectHeldIds(network.getDisks()), failures.getSurvivingIds());
     Disk headDisk = network.getAgent(Membership.HEAD_ID).server.getDisk();
     for (Disk disk : network.getDisks()) {
+      history.checkHeldRows(disk);
       history.checkNoLoss(disk, expectedIds);
       history.checkConflictDetection(disk, disk.rows.keySet(), disk.visibleIds);
     }

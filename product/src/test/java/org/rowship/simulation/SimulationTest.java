@@ -85,7 +85,8 @@ class SimulationTest {
 
   private static boolean isFaultCaught(long seed, Fault fault) {
     try {
-      new Simulation(seed, Set.of(fault.brokenPromise), fault).run();
+      Simulation simulation = new Simulation(seed, Set.of(fault.brokenPromise), fault);
+      (fault.needsSubsets() ? simulation.withSubsets() : simulation).run();
       return false;
     } catch (Promise.Violation e) {
       return true;

@@ -25,6 +25,7 @@ final class Trace {
 
   final Set<Event> events = EnumSet.noneOf(Event.class);
   long frameCount;
+  boolean hasRecoveredRows;
   long frameHash;
 
   void recordEvent(Event event) {

@@ -82,11 +82,12 @@ final class PendingClaims {
       return false;
     }
     refusedAtNanosByPeerId.remove(peerId);
-    // A partial office cannot deliver the disputed IDs, so its link gives way and is compared
-    // later.
+    // The link of a partial office is closed instead, and is compared in its next handshake.
     for (int otherId : admittedPeerIds) {
       if (isPartial(otherId)
-          && !findDisputedIds(peerId, otherId).subtract(filterDeliverable(otherId)).isEmpty()) {
+          && !findDisputedIds(peerId, otherId)
+              .subtract(filterPrioritizedIds(otherId, peerId))
+              .isEmpty()) {
         outdatedPeerIds.add(otherId);
       }
     }
@@ -119,7 +120,7 @@ final class PendingClaims {
             .anyMatch(
                 otherId ->
                     !findDisputedIds(peerId, otherId)
-                        .intersect(filterDeliverable(otherId))
+                        .intersect(filterPrioritizedIds(otherId, peerId))
                         .isEmpty());
   }
 
@@ -136,10 +137,18 @@ final class PendingClaims {
             .filterOrigins(Sets.union(claims.disputedOrigins(), other.disputedOrigins())::contains);
   }
 
-  private VersionVector filterDeliverable(int peerId) {
-    Claims claims = claimsByPeerId.get(peerId);
-    VersionVector logged = claims == null ? VersionVector.EMPTY : claims.logged();
-    return isPartial(peerId) ? new PartialVersionVector(peerId, logged).getOwnChanges() : logged;
+  /**
+   * Returns the claims of {@code admittedId} for which {@code peerId} must wait. A partial office
+   * delivers only its own changes, and its snapshot can wait for a full office's.
+   */
+  private VersionVector filterPrioritizedIds(int admittedId, int peerId) {
+    Claims claims = claimsByPeerId.get(admittedId);
+    if (claims == null || (isPartial(admittedId) && !isPartial(peerId))) {
+      return VersionVector.EMPTY;
+    }
+    return isPartial(admittedId)
+        ? new PartialVersionVector(admittedId, claims.logged()).getOwnChanges()
+        : claims.logged();
   }
 
   private boolean isPartial(int peerId) {

@@ -81,7 +81,7 @@ public record Segment(
         filteredSamples);
   }
 
-  Segment withFilteredSamples(List<FilteredSample> samples) {
+  public Segment withFilteredSamples(List<FilteredSample> samples) {
     return new Segment(
         origin, counters, rowCount, imageBytes, block, chunkedPayload, dependencyVector, samples);
   }
