@@ -116,4 +116,11 @@ final class Disk {
                         segment.origin() == id.origin()
                             && segment.counters().contains(id.counter())));
   }
+
+  List<RowKey> findKeysWithMissingBase(VersionVector bases) {
+    return rows.values().stream()
+        .filter(row -> row.missingBases().keySet().stream().anyMatch(bases::contains))
+        .map(row -> row.winner().key())
+        .toList();
+  }
 }

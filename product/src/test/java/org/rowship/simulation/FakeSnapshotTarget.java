@@ -110,9 +110,7 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
       }
     }
     List<RowKey> omittedKeys =
-        server.getDisk().rows.values().stream()
-            .filter(row -> row.missingBases().keySet().stream().anyMatch(covered::contains))
-            .map(row -> row.winner().key())
+        server.getDisk().findKeysWithMissingBase(covered).stream()
             .filter(key -> !rows.containsKey(key))
             .filter(key -> TableId.holdsKey(header.subscription(), key))
             .toList();

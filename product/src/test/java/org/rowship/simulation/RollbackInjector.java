@@ -1,5 +1,6 @@
 package org.rowship.simulation;
 
+import org.rowship.core.topology.Topology;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,7 +55,7 @@ final class RollbackInjector {
       } else if (officeId == restoredId) {
         network.startIncarnation(
             officeId,
-            environment.isOneIn(4) ? new Disk() : backups.get(officeId),
+            environment.isOneIn(4) && canEmpty(agent) ? new Disk() : backups.get(officeId),
             new ContinuityProof());
       }
     }
@@ -97,5 +98,13 @@ final class RollbackInjector {
     recovered.requests.putAll(disk.requests);
     network.startIncarnation(agent.getOfficeId(), recovered, new ContinuityProof());
     environment.trace().recordEvent(Trace.Event.OFFICE_HALTED);
+  }
+
+  /** A halted office takes a first copy from a full neighbor, which must have rows to give it. */
+  private boolean canEmpty(Agent agent) {
+    Topology topology = agent.getTopology();
+    return topology.isPartial(agent.getOfficeId())
+        || network.getAgent(snapshotServer.getOfficeId()).getNeighborIds().stream()
+            .noneMatch(topology::isPartial);
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.simulation;
 
+import org.rowship.core.change.RowKey;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import java.util.ArrayList;
@@ -92,12 +93,18 @@ final class RowRecoveryModel {
   }
 
   private void closeCounters(VersionVector closable) {
-    if (closable.isEmpty() || !agent.applier.isIdle()) {
+    List<RowKey> omittedKeys = agent.server.getDisk().findKeysWithMissingBase(closable);
+    if (closable.isEmpty()
+        || !agent.applier.isIdle()
+        || omittedKeys.stream().anyMatch(agent.server::isLocked)) {
       return;
     }
     environment.history().recordRowRecovery();
     environment.history().recordClosedCounters(closable);
-    new RowWriter(agent.server).commitRows(List.of(), closable, closable);
+    RowWriter writer = new RowWriter(agent.server);
+    omittedKeys.forEach(
+        key -> writer.mergeRow(key, heads -> heads.mergeOmittedSnapshot(closable::contains)));
+    writer.commitRows(List.of(), closable, closable);
     agent.server.database.flushCommits();
     context.applied().add(closable);
     context.log().raiseLogStart(closable);

@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.rowship.core.shipping.Message;
-import org.rowship.core.subset.PartialVersionVector;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -35,6 +34,12 @@ final class PendingClaims {
   private final Map<Integer, Long> refusedAtNanosByPeerId = new TreeMap<>();
   private final Set<Integer> admittedPeerIds = new TreeSet<>();
   private final Set<Integer> outdatedPeerIds = ConcurrentHashMap.newKeySet();
+
+  /**
+   * The disputed IDs that a partial office claims and another one delivers. The first delivers only
+   * its own changes, so its link stays open until the log has some of these IDs to compare.
+   */
+  private final Map<Integer, VersionVector> deferredByPeerId = new ConcurrentHashMap<>();
 
   PendingClaims(HistoryContext context, LinkBaselines baselines) {
     this.context = context;
@@ -82,12 +87,13 @@ final class PendingClaims {
       return false;
     }
     refusedAtNanosByPeerId.remove(peerId);
-    // The link of a partial office is closed instead, and is compared in its next handshake.
-    for (int otherId : admittedPeerIds) {
-      if (isPartial(otherId)
-          && !findDisputedIds(peerId, otherId)
-              .subtract(filterPrioritizedIds(otherId, peerId))
-              .isEmpty()) {
+    for (int otherId : Sets.filter(admittedPeerIds, this::isPartial)) {
+      VersionVector disputed = findDisputedIds(peerId, otherId);
+      if (isPartial(peerId)) {
+        deferredByPeerId.merge(peerId, disputed.filterOffice(otherId), VersionVector::union);
+        deferredByPeerId.merge(otherId, disputed.filterOffice(peerId), VersionVector::union);
+      } else if (!disputed.isEmpty()) {
+        // A full office does not wait for a partial one, whose snapshot can wait for its changes.
         outdatedPeerIds.add(otherId);
       }
     }
@@ -96,12 +102,15 @@ final class PendingClaims {
   }
 
   boolean isOutdated(int peerId) {
-    return outdatedPeerIds.contains(peerId);
+    VersionVector deferred = deferredByPeerId.get(peerId);
+    return outdatedPeerIds.contains(peerId)
+        || (deferred != null && !deferred.intersect(context.log().getLogged()).isEmpty());
   }
 
   synchronized void recordClosedLink(int peerId) {
     statedByPeerId.remove(peerId);
     admittedPeerIds.remove(peerId);
+    deferredByPeerId.remove(peerId);
     outdatedPeerIds.remove(peerId);
   }
 
@@ -117,11 +126,7 @@ final class PendingClaims {
             .subtract(baselines.getBaseline(peerId));
     return !unmerged.filterOffices(id -> id != peerId && claimsByPeerId.containsKey(id)).isEmpty()
         || admittedPeerIds.stream()
-            .anyMatch(
-                otherId ->
-                    !findDisputedIds(peerId, otherId)
-                        .intersect(filterPrioritizedIds(otherId, peerId))
-                        .isEmpty());
+            .anyMatch(otherId -> !isPartial(otherId) && !findDisputedIds(peerId, otherId).isEmpty());
   }
 
   /**
@@ -135,20 +140,6 @@ final class PendingClaims {
         : subtractKnown(claims.logged())
             .intersect(other.logged())
             .filterOrigins(Sets.union(claims.disputedOrigins(), other.disputedOrigins())::contains);
-  }
-
-  /**
-   * Returns the claims of {@code admittedId} for which {@code peerId} must wait. A partial office
-   * delivers only its own changes, and its snapshot can wait for a full office's.
-   */
-  private VersionVector filterPrioritizedIds(int admittedId, int peerId) {
-    Claims claims = claimsByPeerId.get(admittedId);
-    if (claims == null || (isPartial(admittedId) && !isPartial(peerId))) {
-      return VersionVector.EMPTY;
-    }
-    return isPartial(admittedId)
-        ? new PartialVersionVector(admittedId, claims.logged()).getOwnChanges()
-        : claims.logged();
   }
 
   private boolean isPartial(int peerId) {

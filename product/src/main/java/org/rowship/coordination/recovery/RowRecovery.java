@@ -1,5 +1,7 @@
 package org.rowship.coordination.recovery;
 
+import org.rowship.replication.snapshot.OmittedRows;
+import org.rowship.core.subset.Subscription;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -75,6 +77,7 @@ public final class RowRecovery {
 
     @Override
     public void apply(ApplyTransaction transaction) throws SQLException {
+      OmittedRows.mergeRows(transaction, closable, Subscription.NONE);
       VersionVectorStore.LOG_START.append(transaction.getConnection(), closable);
       Sql.execute(transaction.getConnection(), "SET LOCAL synchronous_commit = local");
     }

@@ -1,5 +1,7 @@
 package org.rowship.replication.snapshot;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -39,7 +41,7 @@ record SnapshotCommit(
     TableExchange.Step rowWriter,
     boolean managesLocks)
     implements ApplyJob {
-  private static final int OMITTED_PAGE_SIZE = 1000;
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotCommit.class);
 
   @Override
   public VersionVector getVersionVector() {
@@ -58,7 +60,7 @@ record SnapshotCommit(
     // Deleting the chunks takes too long for an exchange's locks. The sender deletes them with this
     // entry.
     new OutgoingSnapshots(connection).assignSnapshot(context.getOfficeId(), snapshot.getHeader());
-    mergeOmittedRows(transaction);
+    OmittedRows.mergeRows(transaction, source.covered(), snapshot.getHeader().subscription());
     if (source.isFirstCopy()) {
       if (managesLocks) {
         // Each MVCC snapshot that survives an exchange sees all rows.
@@ -74,7 +76,7 @@ record SnapshotCommit(
     }
     VersionVectorStore.LOG_START.append(connection, getLogStartAddition());
     samples.archiveSamples(connection);
-    if (addition.equals(source.covered())) {
+    if (!isRowRecovery()) {
       ComparisonRequests.requestComparison(connection);
     } else {
       // A recovered head can be an ancestor that another partial office has replaced.
@@ -98,43 +100,16 @@ record SnapshotCommit(
     VersionVector logStartAddition = getLogStartAddition();
     Pipeline.getResult(context.applier().runExclusively(this));
     context.log().raiseLogStart(logStartAddition);
+    if (isRowRecovery()) {
+      LOG.warn("recovered rows from office {} that no full office had", source.peerId());
+    }
+  }
+
+  private boolean isRowRecovery() {
+    return !addition.equals(source.covered());
   }
 
   private VersionVector getLogStartAddition() {
     return addition.subtract(context.log().getLogged());
-  }
-
-  /**
-   * A missing base that the snapshot covers is left only on rows that the snapshot did not contain.
-   */
-  private void mergeOmittedRows(ApplyTransaction transaction) throws SQLException {
-    VersionVector covered = source.covered();
-    Subscription subscription = snapshot.getHeader().subscription();
-    Map<RowKey, Change> page = new HashMap<>();
-    SlowPath.Merger merger = (key, heads, isKnown) -> heads.mergeOmittedSnapshot(covered::contains);
-    Sql.forEachRow(
-        transaction.getConnection(),
-        "SELECT table_id, key, origin, counter FROM rowship.missing_base",
-        row -> {
-          ChangeId id = new ChangeId(row.getLong(3), row.getLong(4));
-          RowKey key = new RowKey(row.getInt(1), row.getBytes(2));
-          // A partial sender knows nothing of the keys that it does not hold.
-          if (covered.contains(id)
-              && subscription.holdsKey(
-                  key, transaction.getCatalog().getTable(key.tableId()).scope())) {
-            page.put(
-                key,
-                ConflictStore.createMissingBase(
-                    key,
-                    transaction.getCatalog().getTable(key.tableId()).schemaVersion().id(),
-                    id,
-                    0));
-          }
-          if (page.size() == OMITTED_PAGE_SIZE) {
-            SlowPath.mergeRows(transaction, List.copyOf(page.values()), merger);
-            page.clear();
-          }
-        });
-    SlowPath.mergeRows(transaction, List.copyOf(page.values()), merger);
   }
 }
