@@ -32,7 +32,7 @@ def get_workload_options(arguments: argparse.Namespace) -> WorkloadOptions:
     return WorkloadOptions(
         arguments.seed, arguments.seconds, arguments.edit_rate, arguments.token_rate, arguments.cell_rate, arguments.merge_rate,
         arguments.cold_rows, arguments.processes, arguments.backlog_office, arguments.backlog_rows, arguments.prepared_share,
-        arguments.shared_label_rate,
+        arguments.shared_label_rate, arguments.shipment_rate if arguments.partial_depots else 0, arguments.partial_depots,
     )
 
 
@@ -46,7 +46,7 @@ def check_record(record_directory: Path, fault_file: Path, log_directory: Path, 
 def create_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCluster:
     cluster = LocalCluster(shlex.split(arguments.rowship), shlex.split(arguments.upgrade_from), directory)
     input_files = {
-        "config": schema.format_network(arguments.offices),
+        "config": schema.format_network(arguments.offices, None, arguments.partial_depots),
         "schema": schema.format_schema(arguments.audit_interval),
         "seed": schema.format_seed(arguments.cold_rows),
     }
@@ -68,7 +68,7 @@ def run_local(arguments: argparse.Namespace) -> int:
     directory = arguments.directory.resolve()
     parents = schema.build_parents(arguments.offices)
     kinds = [kind for kind in arguments.faults.split(",") if kind]
-    faults = plan_faults(parents, kinds, arguments.seed, arguments.seconds, arguments.fault_gap)
+    faults = plan_faults(parents, kinds, arguments.seed, arguments.seconds, arguments.fault_gap, schema.build_subscriptions(arguments.partial_depots))
     if arguments.upgrade_from:
         faults = add_upgrades(faults, list(parents), arguments.seed, arguments.seconds)
     directory.mkdir(parents=True)
@@ -80,7 +80,7 @@ def run_local(arguments: argparse.Namespace) -> int:
             injection = threads.submit(inject_faults, inject, faults, time.time(), directory / "faults.txt")
             run_workload(cluster.read_urls(), get_workload_options(arguments), directory / "record")
             injection.result()
-            collect_results(cluster.read_urls("admin_url"), directory / "record", arguments.cold_rows)
+            collect_results(cluster.read_urls("admin_url"), directory / "record", arguments.cold_rows, arguments.partial_depots)
         violations = verify_copies(cluster) + [Violation("no_agent_failure", text) for text in cluster.agents.list_exits()]
     finally:
         if not arguments.keep:
@@ -92,7 +92,7 @@ def run_remote(arguments: argparse.Namespace) -> int:
     urls = read_office_urls(arguments.urls)
     with end_abandoned_transactions(urls):
         run_workload(urls, get_workload_options(arguments), arguments.record)
-        collect_results(urls, arguments.record, arguments.cold_rows)
+        collect_results(urls, arguments.record, arguments.cold_rows, arguments.partial_depots)
     return 0
 
 
@@ -110,7 +110,7 @@ def print_file(arguments: argparse.Namespace) -> int:
     if arguments.file in ("network", "urls") and not arguments.hosts:
         raise ValueError(f"print {arguments.file} needs --hosts, such as 'office-{{}}.example.com'")
     if arguments.file == "network":
-        print(schema.format_network(arguments.offices, arguments.hosts), end="")
+        print(schema.format_network(arguments.offices, arguments.hosts, arguments.partial_depots), end="")
     elif arguments.file == "urls":
         offices = {
             office: {"url": f"postgresql://postgres@{arguments.hosts.format(index)}:5432/postgres"}
@@ -133,6 +133,7 @@ def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--cell-rate", type=float, default=3000, help="rows a second that bulk statements address")
     parser.add_argument("--merge-rate", type=float, default=50, help="edits a second whose conflicts need no operator")
     parser.add_argument("--shared-label-rate", type=float, default=0, help="edits a second that pass unique values between offices' rows")
+    parser.add_argument("--shipment-rate", type=float, default=100, help="transactions a second on the scoped table, with --partial-depots")
     parser.add_argument("--prepared-share", type=float, default=0.02, help="share of the transactions that commit in two phases")
     parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1), help="client processes")
     parser.add_argument("--backlog-office", help="an office that inserts --backlog-rows more rows during the run")
@@ -192,6 +193,7 @@ def build_parser() -> argparse.ArgumentParser:
         command.add_argument("--audit-interval", type=int, default=3, help="one in this many offices has a replica trigger")
     for command in (local, workload, printer):
         command.add_argument("--cold-rows", type=int, default=30_000, help="seeded rows of item that are rarely edited")
+        command.add_argument("--partial-depots", type=int, default=0, help="number of depots with a subscription")
     return parser
 
 

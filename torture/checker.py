@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection
 
-from .checks import conflicts, delivery, errors, merges, order, reads, shared_labels, tokens
+from .checks import conflicts, delivery, errors, merges, order, reads, shared_labels, shipments, tokens
 from .checks.history import History, Violation
 from .schema import build_parents
 from .token_timeouts import attribute_timeouts, summarize_timeouts
@@ -33,6 +33,7 @@ def find_violations(history: History, seeded_item_keys: Collection[int], counter
         *conflicts.check_items(history, seeded_item_keys),
         *conflicts.check_labels(history),
         *shared_labels.check_shared_labels(history),
+        *shipments.check_shipments(history),
         *conflicts.check_losing_offices(history),
         *conflicts.check_repeated_conflicts(history),
         *conflicts.check_unproven_edits(history),
@@ -72,6 +73,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "edits": edit_count,
         "edits_per_second": round(edit_count / seconds),
         "shared_label_edits": sum(edit.table == "shared_label" for transaction in committed for edit in transaction.edits),
+        "shipment_edits": sum(edit.table == "shipment" for transaction in committed for edit in transaction.edits),
         "token_requests": Counter(request.error or "granted" for request in requests),
         "token_requests_per_second": round(len(requests) / seconds),
         "token_timeouts": summarize_timeouts(timeouts),
@@ -81,6 +83,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "snapshots_across_exchanges": sum(bool(snapshot.scan and snapshot.scan.spans_exchange) for snapshot in record.snapshots),
         "snapshot_transfers": record.agent_logs.transfer_counts,
         "exchanges_after_setup": sum(time > started_at for time in record.agent_logs.exchange_start_times),
+        "row_recoveries": len(record.agent_logs.row_recovery_times),
         "resolved_conflicts": Counter(conflict.table for conflict in logged_conflicts if conflict.state == "resolved"),
         "open_conflicts": Counter(conflict.kind for conflict in logged_conflicts if conflict.state == "open"),
         "unproven_edits": max((len(contents.unproven_edits) for contents in record.contents.values()), default=0),

@@ -32,6 +32,7 @@ PROBED_TABLES = ("stream", "counter")
 
 IS_UNEDITED_COLD_ITEM = f"(id < 0 AND edit_id = {SEED_EDIT_ID})"
 IS_UNPROVEN = "conflict_id IN (SELECT conflict_id FROM rowship.conflict_entry WHERE version = 0)"
+# The offices hold different shipments, so only the checker and `verify` compare those.
 DIGEST_SOURCES = {
     "stream": ("stream", "id, sequence"),
     "entry": ("entry", "stream_id, entry_index, transaction_id, payload"),
@@ -45,7 +46,7 @@ DIGEST_SOURCES = {
     "movement": ("movement", "id, parcel_id"),
     "tag": ("tag", "id, name"),
     "prepared": ("pg_prepared_xacts", "gid"),
-    "conflict": ("rowship.conflict WHERE state = 'open'", "conflict_id, table_name, row_key, losing_row"),
+    "conflict": ("rowship.conflict WHERE state = 'open' AND table_name <> 'shipment'", "conflict_id, table_name, row_key, losing_row"),
 }
 DIGEST_QUERIES = {
     name: f"SELECT format('{name}=%s/%s', count(*), sum(hashtext(ROW({columns})::text))) FROM {source}"
@@ -173,6 +174,7 @@ def read_contents(cursor: Cursor) -> Contents:
         cells=[(stream_id, int(checksum)) for stream_id, checksum in query_rows(cursor, QUERIES["toasted_cells"])],
         parcels=query_rows(cursor, parcel_sql),
         edited_tags=[row[0] for row in query_rows(cursor, tag_sql)],
+        shipments=query_rows(cursor, "SELECT id, edit_id FROM shipment"),
         unproven_edits=[Conflict(*row) for row in query_rows(cursor, f"{conflict_sql} WHERE {IS_UNPROVEN}")],
         conflicts=[Conflict(*row) for row in query_rows(cursor, f"{conflict_sql} WHERE NOT {IS_UNPROVEN}")],
     )
@@ -192,7 +194,7 @@ def get_convergence_time(
     return last_equal_at
 
 
-def collect_results(urls: dict[str, str], record_directory: Path, cold_item_count: int) -> None:
+def collect_results(urls: dict[str, str], record_directory: Path, cold_item_count: int, partial_depot_count: int = 0) -> None:
     """urls must be a superuser's."""
     LOG.info("Waiting for equal copies")
     converged_at, digests = wait_until_equal(urls, QUIET_SECONDS)
@@ -210,4 +212,4 @@ def collect_results(urls: dict[str, str], record_directory: Path, cold_item_coun
     LOG.info("Reading the final contents")
     contents = {office: rows for office, rows in query_offices(urls, read_contents).items() if rows}
     settlement = Settlement(converged_at, digests, rewriting_offices, probe_started_at)
-    write_results(record_directory, settlement, contents, cold_item_count)
+    write_results(record_directory, settlement, contents, cold_item_count, partial_depot_count)

@@ -3,6 +3,7 @@
 import itertools
 import random
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 
 WEIGHTS = {
@@ -35,7 +36,8 @@ class PlannedFault:
 
 
 def plan_faults(
-    parents: dict[str, str | None], kinds: list[str], seed: int, duration_seconds: float, mean_gap_seconds: float
+    parents: dict[str, str | None], kinds: list[str], seed: int, duration_seconds: float, mean_gap_seconds: float,
+    partial_offices: Collection[str] = (),
 ) -> list[PlannedFault]:
     """Starts with one fault of each kind, so that a short run has all. One office has one fault at a time."""
     if not set(kinds) <= set(WEIGHTS):
@@ -57,6 +59,8 @@ def plan_faults(
             remaining_kinds.remove(kind)
             office = generator.choice(list_targets(kind, idle_parents))
             option = generator.choice(list_options(kind, parents[office], hubs))
+            if kind == "migration" and partial_offices:
+                option = generator.choice((option, "shipment"))
             duration = min(generator.uniform(MIN_DURATION_SECONDS, MAX_DURATION_SECONDS), duration_seconds - offset)
             duration = min(FIXED_DURATION_SECONDS.get(kind, duration), duration_seconds - offset)
             if kind in MOVE_KINDS:
@@ -70,7 +74,7 @@ def plan_faults(
             busy_until.update((fault.office, offset + duration + MIN_DURATION_SECONDS) for fault in drawn)
             faults += [replace(fault, backup_kind=next(backup_kinds)) if kind == "restore" else fault for fault in drawn]
         offset += generator.expovariate(1 / mean_gap_seconds)
-    return keep_one_copy(faults, list(parents))
+    return keep_one_copy(faults, [office for office in parents if office not in partial_offices])
 
 
 def keep_one_copy(faults: list[PlannedFault], offices: list[str]) -> list[PlannedFault]:

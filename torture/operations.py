@@ -103,17 +103,17 @@ def write_row(stream: Stream, edit: Edit, sql: str) -> bool:
     return stream.cursor.rowcount > 0
 
 
-def update_item(stream: Stream, key: int) -> Edit | None:
+def update_item(stream: Stream, key: int, table: str = "item") -> Edit | None:
     edit_id = stream.get_next_edit_id()
     row = stream.query_row(
-        "UPDATE item SET base_id = edit_id, edit_id = %s WHERE id = %s RETURNING base_id, _version", edit_id, key
+        f"UPDATE {table} SET base_id = edit_id, edit_id = %s WHERE id = %s RETURNING base_id, _version", edit_id, key
     )
-    return Edit("item", "update", key, edit_id, *row) if row else None
+    return Edit(table, "update", key, edit_id, *row) if row else None
 
 
-def delete_item(stream: Stream, key: int) -> Edit | None:
-    row = stream.query_row("DELETE FROM item WHERE id = %s RETURNING edit_id, _version + 1", key)
-    return Edit("item", "delete", key, stream.get_next_edit_id(), *row) if row else None
+def delete_item(stream: Stream, key: int, table: str = "item") -> Edit | None:
+    row = stream.query_row(f"DELETE FROM {table} WHERE id = %s RETURNING edit_id, _version + 1", key)
+    return Edit(table, "delete", key, stream.get_next_edit_id(), *row) if row else None
 
 
 def insert_item(stream: Stream, key: int) -> Edit | None:

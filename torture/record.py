@@ -147,6 +147,7 @@ class Contents(NamedTuple):
     cells: list[tuple[int, int]]  # stream ID, checksum
     parcels: list[tuple[int, list[int], int, int]]  # key, edit IDs, total, movement count
     edited_tags: list[int]  # inserted and deleted keys
+    shipments: list[tuple[int, int]]  # key, edit ID
     unproven_edits: list[Conflict]  # the conflicts that a restored office published
     conflicts: list[Conflict]  # all others
 
@@ -170,6 +171,7 @@ class Record:
     query_errors: list[QueryError] = field(default_factory=list)
     faults: list[FaultEvent] = field(default_factory=list)
     contents: dict[str, Contents] = field(default_factory=dict)
+    partial_depot_count: int = 0
     settlement: Settlement = Settlement(None, {}, [], float("inf"))
     cold_item_count: int = 0
     agent_logs: AgentLogs = field(default_factory=AgentLogs)
@@ -191,8 +193,12 @@ class RecordWriter:
         self._file.close()
 
 
-def write_results(record_directory: Path, settlement: Settlement, contents: dict[str, Contents], cold_item_count: int) -> None:
-    results = {"settlement": settlement, "contents": contents, "cold_item_count": cold_item_count}
+def write_results(
+    record_directory: Path, settlement: Settlement, contents: dict[str, Contents], cold_item_count: int, partial_depot_count: int
+) -> None:
+    results = {
+        "settlement": settlement, "contents": contents, "cold_item_count": cold_item_count, "partial_depot_count": partial_depot_count,
+    }
     (record_directory / "results.json").write_text(json.dumps(results))
 
 
@@ -216,6 +222,7 @@ def read_record(record_directory: Path, fault_file: Path, log_directory: Path) -
                 else:
                     record.token_requests.append(TokenRequest(*values))
     results = json.loads((record_directory / "results.json").read_text())
+    record.partial_depot_count = results["partial_depot_count"]
     record.settlement = Settlement(*results["settlement"])
     record.cold_item_count = results["cold_item_count"]
     for office, values in results["contents"].items():

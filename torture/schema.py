@@ -4,6 +4,7 @@ COUNTER_ROW_COUNT = 1000
 SEEDED_ITEM_LIMIT = 20000
 SEEDED_TAG_COUNT = 4000
 SEED_EDIT_ID = 0
+SITE_COUNT = 6
 CELL_TABLES = ("plain_cell", "partitioned_cell")
 
 SCHEMA = """\
@@ -15,6 +16,10 @@ CREATE TABLE entry (
   PRIMARY KEY (stream_id, entry_index));
 -- Each edit names the edit that it replaced. Negative keys are cold rows, and the others are contended.
 CREATE TABLE item (id bigint PRIMARY KEY, edit_id bigint NOT NULL, base_id bigint);
+-- Like item, with a scope if the network has partial depots. The ID determines both sites.
+CREATE TABLE shipment (
+  id bigint, from_site int, to_site int, edit_id bigint NOT NULL, base_id bigint, payload text,
+  PRIMARY KEY (id, from_site, to_site));
 -- Rows with one writer each, whose codes collide.
 CREATE TABLE label (id bigint PRIMARY KEY, edit_id bigint NOT NULL, code bigint NOT NULL UNIQUE);
 -- Token-protected rows.
@@ -63,7 +68,7 @@ END $$;
 """
 
 REPLICATED_TABLES = (
-    "stream", "entry", "item", "label", "counter", "event", "cell_owner", *CELL_TABLES, "parcel", "movement", "tag",
+    "stream", "entry", "item", "label", "counter", "event", "cell_owner", *CELL_TABLES, "parcel", "movement", "tag", "shipment",
 )
 
 
@@ -98,16 +103,35 @@ def build_parents(office_count: int) -> dict[str, str | None]:
     return parents
 
 
-def format_network(office_count: int, host_pattern: str | None = None) -> str:
+def build_subscriptions(partial_depot_count: int) -> dict[str, set[int]]:
+    """Returns the sites of each partial depot. Consecutive depots share one site."""
+    return {f"depot-{index + 1}": {index % SITE_COUNT, (index + 1) % SITE_COUNT} for index in range(partial_depot_count)}
+
+
+def get_sites(shipment_key: int) -> tuple[int, int]:
+    return shipment_key % SITE_COUNT, shipment_key // SITE_COUNT % SITE_COUNT
+
+
+def holds_shipment(subscription: set[int] | None, key: int) -> bool:
+    return subscription is None or not subscription.isdisjoint(get_sites(key))
+
+
+def format_network(office_count: int, host_pattern: str | None = None, partial_depot_count: int = 0) -> str:
     """host_pattern, such as office-{}.example.com, gives each office's host from its zero-based index."""
+    subscriptions = build_subscriptions(partial_depot_count)
+    if not subscriptions.keys() <= build_parents(office_count).keys():
+        raise ValueError(f"a network of {office_count} offices has fewer than {partial_depot_count} depots")
+    table_options = {"counter": "token: true", "shipment": "scope: [from_site, to_site]" if subscriptions else ""}
     lines = ["offices:"]
     for index, (office, parent) in enumerate(build_parents(office_count).items()):
         fields = [f"id: {index + 1}"]
         if parent:
             fields.append(f"parent: {parent}")
+        if office in subscriptions:
+            fields.append(f"subscription: {sorted(subscriptions[office])}")
         if host_pattern:
             fields.append(f'address: "{host_pattern.format(index)}:7480"')
         lines.append(f"  {office}: {{{', '.join(fields)}}}")
     lines.append("tables:")
-    lines += [f"  {table}: {{{'token: true' if table == 'counter' else ''}}}" for table in REPLICATED_TABLES]
+    lines += [f"  {table}: {{{table_options.get(table, '')}}}" for table in REPLICATED_TABLES]
     return "\n".join(lines) + "\n"

@@ -20,7 +20,9 @@ from .operations import MixedWriter, TokenWriter, increment_held_counters, inser
 from .reader import count_entries, sample_snapshots
 from .record import RecordWriter
 from .scanner import Scanner, delay_exclusive_locks
+from .schema import build_subscriptions
 from .shared_labels import SharedLabelWriter
+from .shipments import ShipmentWriter
 from .stream import ISOLATION_LEVELS, Stream
 
 STREAMS_PER_CLIENT = 10000
@@ -50,6 +52,8 @@ class WorkloadOptions:
     backlog_rows: int = 0
     prepared_share: float = 0.0
     shared_label_rate: float = 0.0
+    shipment_rate: float = 0.0
+    partial_depot_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -57,7 +61,7 @@ class Client:
     index: int
     office: str
     url: str
-    kind: Literal["mixed", "token", "table_token", "cell", "merge", "shared_label", "backlog", "reader", "scanner", "lock_holder"]
+    kind: Literal["mixed", "token", "table_token", "cell", "merge", "shared_label", "shipment", "backlog", "reader", "scanner", "lock_holder"]
     rate: float
 
 
@@ -72,6 +76,7 @@ def plan_clients(urls: dict[str, str], options: WorkloadOptions) -> list[Client]
             ("cell", options.cell_rate),
             ("merge", options.merge_rate),
             ("shared_label", options.shared_label_rate),
+            ("shipment", options.shipment_rate),
         ):
             if total_rate:
                 clients.append(Client(len(clients), office, url, kind, total_rate / len(urls)))
@@ -135,6 +140,8 @@ def create_operation(client: Client, options: WorkloadOptions, generator: random
         return MergeWriter(generator, started_at).run_transaction
     if client.kind == "shared_label":
         return SharedLabelWriter(generator, started_at).run_transaction
+    if client.kind == "shipment":
+        return ShipmentWriter(generator, started_at, build_subscriptions(options.partial_depot_count).get(client.office)).run_transaction
     if client.kind == "mixed":
         return MixedWriter(generator, started_at, options.cold_item_count).run_transaction
     return TokenWriter(generator).run_request if client.kind == "token" else insert_backlog

@@ -1,6 +1,7 @@
 """A correct record, in which the tests plant faults."""
 
 import unittest
+from collections.abc import Iterable
 
 from ..checker import find_violations
 from ..checks.history import History
@@ -46,6 +47,7 @@ def create_record() -> Record:
             cells=[],
             parcels=[],
             edited_tags=[],
+            shipments=[],
             unproven_edits=[],
             conflicts=[
                 Conflict("item", 0, "concurrent_edit", "open", "b", 31),
@@ -67,7 +69,7 @@ class RecordTestCase(unittest.TestCase):
         violations = find_violations(History(self.record), {0}, 1)
         self.assertEqual({violation.promise for violation in violations}, set(promises), violations)
 
-    def replace_contents(self, offices: str = "ab", **fields: list) -> None:
+    def replace_contents(self, offices: Iterable[str] = "ab", **fields: list) -> None:
         for office in offices:
             self.record.contents[office] = self.record.contents[office]._replace(**fields)
 
