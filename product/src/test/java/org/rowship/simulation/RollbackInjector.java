@@ -1,12 +1,12 @@
 package org.rowship.simulation;
 
-import org.rowship.core.topology.Topology;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.core.token.ContinuityProof;
+import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 
 /** Resumes one office's memory snapshot, and may restore or rebuild one other office meanwhile. */

@@ -1,6 +1,5 @@
 package org.rowship.simulation;
 
-import org.rowship.core.change.RowKey;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rowship.coordination.recovery.RecoveryStateReader;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.subset.RecoveryState;
 import org.rowship.core.subset.RowRecoveryRule;
 import org.rowship.core.version.VersionVector;

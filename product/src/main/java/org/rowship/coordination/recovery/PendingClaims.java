@@ -126,7 +126,8 @@ final class PendingClaims {
             .subtract(baselines.getBaseline(peerId));
     return !unmerged.filterOffices(id -> id != peerId && claimsByPeerId.containsKey(id)).isEmpty()
         || admittedPeerIds.stream()
-            .anyMatch(otherId -> !isPartial(otherId) && !findDisputedIds(peerId, otherId).isEmpty());
+            .anyMatch(
+                otherId -> !isPartial(otherId) && !findDisputedIds(peerId, otherId).isEmpty());
   }
 
   /**

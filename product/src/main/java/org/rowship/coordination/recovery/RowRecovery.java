@@ -1,7 +1,5 @@
 package org.rowship.coordination.recovery;
 
-import org.rowship.replication.snapshot.OmittedRows;
-import org.rowship.core.subset.Subscription;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -17,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.subset.RecoveryState;
 import org.rowship.core.subset.RowRecoveryRule;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
@@ -32,6 +31,7 @@ import org.rowship.replication.apply.ApplyTransaction;
 import org.rowship.replication.apply.LocalJob;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.Surplus;
+import org.rowship.replication.snapshot.OmittedRows;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.log.VersionVectorStore;
 import org.slf4j.Logger;

@@ -1,18 +1,19 @@
 package org.rowship.replication.snapshot;
 
-import org.rowship.replication.apply.ApplyTransaction;
-import org.rowship.core.change.Change;
-import org.rowship.core.version.ChangeId;
-import org.rowship.storage.store.ConflictStore;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
-import java.sql.SQLException;
-import org.rowship.replication.apply.SlowPath;
-import org.rowship.platform.database.Sql;
 import org.rowship.core.subset.Subscription;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.apply.ApplyTransaction;
+import org.rowship.replication.apply.SlowPath;
+import org.rowship.storage.store.ConflictStore;
+
 /** Removes the missing bases for which no change will arrive. */
 public final class OmittedRows {
   private static final int PAGE_SIZE = 1000;

@@ -1,29 +1,21 @@
 package org.rowship.replication.snapshot;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.rowship.core.change.Change;
-import org.rowship.core.change.RowKey;
-import org.rowship.core.subset.Subscription;
-import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Pipeline;
 import org.rowship.replication.apply.ApplyJob;
 import org.rowship.replication.apply.ApplyTransaction;
-import org.rowship.replication.apply.SlowPath;
 import org.rowship.replication.exchange.ExchangeSource;
 import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.log.VersionVectorStore;
 import org.rowship.storage.store.AbsentBases;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.ComparisonRequests;
-import org.rowship.storage.store.ConflictStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The apply transaction that makes a snapshot visible, on either path. It records the version

@@ -1,0 +1,51 @@
+# Row subsets
+
+A depot with a subscription holds only the rows whose scope columns have one of its values. Three restrictions keep the protocol: the scope is
+in the primary key, only offices without children are partial, and a subscription never changes. Each key then runs the existing protocol on
+the tree of its holders.
+
+## Storage
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where the subscription is | The replicated table `office_subscription`, and `local_subscription` for the triggers | A column of `office`: a 0.3.0 peer could not apply its rows |
+| How a scope is stored | As indexes into the key, also for a removed table | Column names: a rename would change them, and the filter reads only keys |
+| A delete of a shared row that a scoped table references | A catalog query in the trigger, only at partial offices | Generated SQL: each new foreign key would have to regenerate the other table's triggers |
+| A warning without `UNIQUE (id)` | None. Equal deletes of two reroutes now stay an open conflict (tested with the index only) | |
+
+## Shipping
+
+- A hub indexes the scope values of a segment once, in a cache of 16 MB. Each partial link then selects changes from that index.
+- A segment without held changes joins its counters to the channel's next one, or goes after 1 s. The mark stays behind those counters.
+- A large transaction is filtered as a stream. Its ID is a hash of the original's ID, the release and the subscription, so a transfer resumes.
+- A dropped change would look like a closed gap, and halt a healthy hub as rolled back. So a filtered segment has a field with the original's sample.
+- A partial office's vector is a `PartialVersionVector` wherever another office decides on it. Inside one office it is an ordinary vector: a
+  second type there would have touched 60 files, in which no two offices' vectors meet.
+
+## What the simulation found
+
+The design's model had atomic snapshots and probes. With the production code, 36 of the first 400 seeds failed.
+
+| Failure | Change |
+|---|---|
+| A depot's snapshot arrived when the parent had logged, but not applied, the other offices' changes. It showed parts of transactions | The header waits until the parent has applied them |
+| That wait never ended if the parent lost those changes, and the parent took no other snapshot | The depot closes the link |
+| A parent without rows cannot judge a partial child's claims | It refuses such a child until it has its first copy |
+| A rolled-back hub chose the depot that had halted it as the source of its first copy | It chooses a full neighbor |
+| A full office waited for a depot's disputed changes, whose snapshot waited for that office | The depot's link closes instead |
+| Two depots waited for each other in the same way, for 5 minutes (2 of 3,000 seeds) | Both links stay open, and reconnect to compare once the changes are logged |
+| Closing the counters left a missing base at the head office (1 of 3,000) | Closing merges those rows like a snapshot that omits them |
+
+A planted fault in rule 6 (merge only held keys) was not caught, because anti-entropy restores the rows. A unit test covers that rule.
+
+One double fault remains, and the simulation omits it. A hub is rolled back and halted by a partial child, while its full neighbor is emptied.
+No full neighbor then has rows to give it (2 of 3,000 seeds).
+
+## Row recovery
+
+The design let each depot probe all offices. The head office asks in rounds instead, because it must ask everyone anyway before it closes the
+counters, and 400 depots would send 400 probes each. A counter is lost if a depot has it in one round, and nobody can deliver it in that round and
+the next. Two rounds are needed because a change can move between two offices while one round runs.
+
+Two depots can recover an ancestor and its descendant, and the order of the merges decides whether the ancestor is logged. So a recovery requests
+an anti-entropy comparison at once.
