@@ -3,7 +3,7 @@
 -- A tool can commit its DDL before it inserts the history row, or use another connection for that row. So the DDL is refused.
 -- The exception RS999 rolls back any effect of the agent's functions and tables. See 00_guard_role.sql.
 CREATE OR REPLACE FUNCTION rowship.guard_tool_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on AS $$
 DECLARE
   client_role name := coalesce(nullif(current_setting('role'), 'none'), session_user);
   history regclass;
