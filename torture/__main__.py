@@ -24,6 +24,7 @@ from .fault_plan import DEFAULT_KINDS, add_upgrades, plan_faults
 from .host import Host, run_schedule
 from .local_cluster import CommandError, LocalCluster
 from .prepared import PREPARED_SETTING, end_abandoned_transactions
+from .promotion import OLD_HEAD, add_promotion, check_late_edits
 from .record import read_record
 from .workload import WorkloadOptions, run_workload
 
@@ -71,6 +72,10 @@ def run_local(arguments: argparse.Namespace) -> int:
     faults = plan_faults(parents, kinds, arguments.seed, arguments.seconds, arguments.fault_gap, schema.build_subscriptions(arguments.partial_depots))
     if arguments.upgrade_from:
         faults = add_upgrades(faults, list(parents), arguments.seed, arguments.seconds)
+    if arguments.promote:
+        if parents.get(arguments.promote) != OLD_HEAD or arguments.upgrade_from:
+            raise ValueError(f"--promote is {arguments.promote!r}, expected a hub's name and no --upgrade-from")
+        faults = add_promotion(faults, arguments.promote, arguments.seconds)
     directory.mkdir(parents=True)
     (directory / "plan.txt").write_text("".join(f"{fault}\n" for fault in faults))
     cluster = create_cluster(arguments, directory)
@@ -80,8 +85,12 @@ def run_local(arguments: argparse.Namespace) -> int:
             injection = threads.submit(inject_faults, inject, faults, time.time(), directory / "faults.txt")
             run_workload(cluster.read_urls(), get_workload_options(arguments), directory / "record")
             injection.result()
-            collect_results(cluster.read_urls("admin_url"), directory / "record", arguments.cold_rows, arguments.partial_depots)
-        violations = verify_copies(cluster) + [Violation("no_agent_failure", text) for text in cluster.agents.list_exits()]
+            active_urls = cluster.read_urls("admin_url")
+            if arguments.promote:
+                del active_urls[OLD_HEAD]
+            collect_results(active_urls, directory / "record", arguments.cold_rows, arguments.partial_depots)
+        violations = check_late_edits(cluster, arguments.promote, active_urls) if arguments.promote else []
+        violations += verify_copies(cluster) + [Violation("no_agent_failure", text) for text in cluster.agents.list_exits()]
     finally:
         if not arguments.keep:
             cluster.run_command("cluster", "down")
@@ -158,6 +167,7 @@ def build_parser() -> argparse.ArgumentParser:
     local.add_argument("--rowship", default=shlex.quote(str(Path(__file__).parents[1] / "bin/rowship")), help="the command")
     local.add_argument("--upgrade-from", default="", help="the command of release 0.3.0, which each office runs at first")
     local.add_argument("--other-postgres-bin", type=Path, help="PostgreSQL's programs for every second office")
+    local.add_argument("--promote", help="a hub that replaces the head office, which is stopped and later restarts")
     local.add_argument("--keep", action="store_true", help="leave the cluster running")
     add_workload_arguments(local)
     local.set_defaults(run=run_local)

@@ -27,6 +27,7 @@ def find_violations(history: History, seeded_item_keys: Collection[int], counter
         *errors.check_errors(history),
         *errors.check_agent_failures(history),
         *tokens.check_single_writer(history),
+        *tokens.check_retired_writers(history),
         *tokens.check_holds(history),
         *tokens.check_increments(history, counter_row_count),
         *tokens.check_editable(history, counter_row_count),
@@ -57,12 +58,12 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
     edit_count = sum(1 + transaction.entry_count + len(transaction.edits) for transaction in committed)
     convergence_seconds = delivery.get_convergence_seconds(history)
     logged_conflicts = next(iter(record.contents.values())).conflicts if record.contents else []
-    timeouts = attribute_timeouts(requests, build_parents(len(record.settlement.digests)), record.faults)
+    timeouts = attribute_timeouts(requests, build_parents(len(record.list_offices())), record.faults)
     messages: dict[str, list[str]] = {}
     for violation in violations:
         messages.setdefault(violation.promise, []).append(violation.message)
     return {
-        "offices": len(record.settlement.digests),
+        "offices": len(record.list_offices()),
         "seconds": round(seconds),
         "faults": Counter(fault.kind for fault in record.faults),
         "faults_after_workload": Counter(fault.kind for fault in record.faults if fault.started_at > last_commit_at),

@@ -6,12 +6,14 @@ from typing import NamedTuple
 KINDS = (
     "kill", "pause", "cut", "one_way_cut", "slow", "power_loss", "move", "restore", "wipe", "terminate_backend",
     "kill_backend", "clock_skew", "slow_disk", "held_commit", "log_expiry", "migration", "upgrade", "row_lock",
+    "retirement", "promotion",
 )
 
 
 class FaultEvent(NamedTuple):
     """For a restore or a wipe, the old disk stopped serving between started_at and ended_at.
 
+    A retired office stopped in that interval, and all that it has not shipped is lost for the record.
     backup_time is a restore's time just before its backup began.
     """
 

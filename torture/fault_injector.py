@@ -16,6 +16,7 @@ from .connection import connect_cursor
 from .fault_events import FaultEvent
 from .fault_plan import MOVE_KINDS, PlannedFault
 from .local_cluster import CommandError, LocalCluster
+from .promotion import promote_office
 
 LOG = logging.getLogger(__name__)
 # It is valid whichever earlier migrations were skipped or lost.
@@ -44,6 +45,8 @@ def inject_faults(
 def inject_fault(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]:
     if fault.kind in ("restore", "wipe"):
         return replace_disk(cluster, fault)
+    if fault.kind == "promotion":
+        return promote_office(cluster, fault.option)
     if fault.kind == "expired_move":
         return move_to_expired_log(cluster, fault)
     started_at = time.time()

@@ -176,6 +176,10 @@ class Record:
     cold_item_count: int = 0
     agent_logs: AgentLogs = field(default_factory=AgentLogs)
 
+    def list_offices(self) -> list[str]:
+        """A retired office has no final contents."""
+        return [*self.settlement.digests, *(fault.office for fault in self.faults if fault.kind == "retirement")]
+
 
 class RecordWriter:
     """Appends one JSON line for each operation. The threads of a process share it."""
@@ -229,6 +233,6 @@ def read_record(record_directory: Path, fault_file: Path, log_directory: Path) -
         values[-2:] = [[Conflict(*conflict) for conflict in conflicts] for conflicts in values[-2:]]
         record.contents[office] = Contents(*values)
     for fault in record.faults:
-        if fault.office not in record.settlement.digests:
+        if fault.office not in record.list_offices():
             raise ValueError(f"{fault_file} names the office {fault.office!r}, which is not in the record")
     return record

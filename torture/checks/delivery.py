@@ -20,7 +20,7 @@ def check_no_loss(history: History) -> Iterator[Violation]:
             for stream_id, sequence, _ in snapshot.streams:
                 if sequence > required.get(stream_id, (0,))[0]:
                     required[stream_id] = (sequence, f"{snapshot.office} had it at {snapshot.finished_at:.3f}")
-    for receipt in history.record.receipts:
+    for receipt in history.receipts:
         if not history.find_disk_losses(receipt) and receipt.sequence > required.get(receipt.stream_id, (0,))[0]:
             required[receipt.stream_id] = (receipt.sequence, f"it had reached {receipt.office} at {receipt.finished_at:.3f}")
     for stream_id, sequence in history.final_sequences.items():

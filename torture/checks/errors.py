@@ -80,7 +80,7 @@ def is_caused_by_rebuild(history: History, operation: Operation, rebuild_interva
 
 def check_errors(history: History) -> Iterator[Violation]:
     record = history.record
-    rebuilds = {office: list_rebuild_intervals(history, office) for office in record.settlement.digests}
+    rebuilds = {office: list_rebuild_intervals(history, office) for office in record.list_offices()}
     for operation in [*record.transactions, *record.token_requests, *record.query_errors]:
         if operation.error and not (
             is_documented_result(operation)

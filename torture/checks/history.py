@@ -1,5 +1,6 @@
 """Indexes a record, and decides which transactions still exist."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import accumulate
@@ -43,7 +44,18 @@ class History:
         for fault in record.faults:
             if fault.destroys_disk():
                 self.disk_losses[fault.office].append(fault)
+            elif fault.kind == "retirement":
+                self.disk_losses[fault.office].append(fault._replace(ended_at=math.inf))
+        self.receipts = [self._find_destination(receipt) for receipt in record.receipts]
         self.snapshots: list[Snapshot] = sorted(record.snapshots, key=lambda snapshot: snapshot.finished_at)
+
+    def _find_destination(self, receipt: Receipt) -> Receipt:
+        """Clients name the first head office. Only the new one can confirm another office's commit after a promotion's start."""
+        for fault in self.record.faults:
+            if fault.kind == "promotion" and fault.started_at < receipt.connected_at:
+                if self.streams[receipt.stream_id][0].office != receipt.office:
+                    return receipt._replace(office=fault.office)
+        return receipt
 
     def has_survived(self, transaction: Transaction) -> bool:
         return transaction.sequence <= self.final_sequences[transaction.stream_id]

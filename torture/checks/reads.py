@@ -68,7 +68,7 @@ def check_freshness(history: History) -> Iterator[Violation]:
     """A snapshot has its office's earlier commits. At the head office, it also has those with an earlier receipt."""
     confirmations: dict[str, dict[int, list[Transaction | Receipt]]] = defaultdict(lambda: defaultdict(list))
     commits = [transaction for transaction in history.record.transactions if transaction.outcome == "committed"]
-    for confirmation in sorted([*commits, *history.record.receipts], key=lambda confirmation: confirmation.finished_at):
+    for confirmation in sorted([*commits, *history.receipts], key=lambda confirmation: confirmation.finished_at):
         confirmations[confirmation.office][confirmation.stream_id].append(confirmation)
     for snapshot, sequences in history.iterate_snapshots():
         for stream_id, candidates in confirmations[snapshot.office].items():

@@ -1,5 +1,6 @@
 """A protected row has one writer at a time, loses no increment and stays editable."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import combinations
@@ -23,6 +24,15 @@ def check_single_writer(history: History) -> Iterator[Violation]:
                     f"counter {key} was set to {first.edit.value} by {describe_transaction(first.transaction)}"
                     f" and by {describe_transaction(second.transaction)}",
                 )
+
+
+def check_retired_writers(history: History) -> Iterator[Violation]:
+    """An office that was stopped for its retirement writes no protected row after its restart."""
+    stop_times = {fault.office: fault.ended_at for fault in history.record.faults if fault.kind == "retirement"}
+    for write in history.iterate_writes("counter"):
+        transaction = write.transaction
+        if transaction.outcome == "committed" and transaction.commit_sent_at > stop_times.get(transaction.office, math.inf):
+            yield Violation("single_writer", f"the retired office wrote counter {write.edit.key} in {describe_transaction(transaction)}")
 
 
 def check_increments(history: History, row_count: int) -> Iterator[Violation]:

@@ -1,5 +1,7 @@
 package org.rowship.coordination.membership;
 
+import org.rowship.platform.database.Sql;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.FallbackRules;
@@ -33,8 +35,14 @@ public final class DefaultFallbacks {
     }
     if (FallbackRules.findDefaultChanges(topology).isEmpty()) {
       completeTopology = topology;
-    } else if (pool.call(FallbackTable::readOutdatedOffices).isEmpty()) {
+    } else if (pool.call(DefaultFallbacks::canStoreRows)) {
       pool.run(connection -> new MembershipEditor(connection, false).storeDefaultFallbacks());
     }
+  }
+
+  /** The database of a promoted office can lack its promotion. */
+  private static boolean canStoreRows(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT rowship.is_head_office()")
+        && FallbackTable.readOutdatedOffices(connection).isEmpty();
   }
 }

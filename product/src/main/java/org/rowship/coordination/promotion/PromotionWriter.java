@@ -15,8 +15,7 @@ final class PromotionWriter {
   private PromotionWriter() {}
 
   static boolean lacksRows(Connection connection, Promotions promotions) throws SQLException {
-    Topology stored = OfficeTable.readTopology(connection).orElseThrow();
-    return !promotions.applyToTopology(stored).getActiveOffices().equals(stored.getActiveOffices());
+    return PromotionRules.lacksRows(OfficeTable.readTopology(connection).orElseThrow(), promotions);
   }
 
   /** Commits one transaction, unless the rows have arrived meanwhile. */

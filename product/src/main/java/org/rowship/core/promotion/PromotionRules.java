@@ -82,6 +82,11 @@ public final class PromotionRules {
     return new TreeChange(topology, moves);
   }
 
+  /** Returns whether the {@code stored} tree is from before the committed {@code promotions}. */
+  public static boolean lacksRows(Topology stored, Promotions promotions) {
+    return !promotions.applyToTopology(stored).getActiveOffices().equals(stored.getActiveOffices());
+  }
+
   private static int findNewParentId(Topology topology, int officeId) {
     return topology.getFallbackIds(officeId).stream()
         .filter(id -> !topology.isStandby(id))

@@ -102,7 +102,8 @@ public final class OfficeDirectory {
         || NetworkConfig.read(file).topology().getHead().id() == topology.getHead().id()) {
       return;
     }
-    new NetworkConfig(topology, network.tables()).write(file);
+    // Stored fallbacks can name an office's parent or a retired office, which the file must not.
+    new NetworkConfig(new Topology(topology.getActiveOffices()), network.tables()).write(file);
   }
 
   /** Gives {@code office.yaml} the current format. */
