@@ -28,7 +28,8 @@ final class TokenWiring {
             tableId ->
                 office.catalogs.get().getTables().stream()
                     .noneMatch(table -> table.id() == tableId && table.tokenCondition() == null),
-            office.topology);
+            office.topology,
+            office.topology.getPromotions().getFormerHeadIds());
     apply.constraints.setBlockingChannels(
         channel -> gate.getBlockingChannel(channel, office.applied.get()));
     applier.addGate(gate);

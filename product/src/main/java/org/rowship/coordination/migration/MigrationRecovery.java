@@ -1,5 +1,8 @@
 package org.rowship.coordination.migration;
 
+import org.rowship.storage.log.ChannelStatus;
+import java.util.HashMap;
+import java.util.Map;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,7 +23,7 @@ import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;
 
 /**
- * Reads a migration from the head office's channel, if that is blocked for lack of it. The head
+ * Reads a migration from the channel of the head office or a former one, if that is blocked for lack of it. The head
  * office may have lost its disk after sending the segment and before {@link MigrationExchange} ran.
  */
 public final class MigrationRecovery {
@@ -32,7 +35,7 @@ public final class MigrationRecovery {
   private final Replication replication;
   private final SegmentLog log;
   private final Marks marks;
-  private ChannelPosition scannedPosition = ChannelPosition.START;
+  private final Map<Integer, ChannelPosition> scannedPositions = new HashMap<>();
 
   public MigrationRecovery(Replication replication, SegmentLog log, Marks marks) {
     this.replication = replication;
@@ -55,11 +58,19 @@ public final class MigrationRecovery {
 
   /** Reads each unapplied segment once. */
   void recoverMigrations(Connection connection, MigrationExchange exchange) throws SQLException {
-    int headId = replication.getTopology().getHead().id();
-    if (replication.getBlockedChannels().stream().noneMatch(status -> status.officeId() == headId)
-        || MigrationStore.readPendingVersion(connection) != 0) {
-      return;
+    for (ChannelStatus blocked : replication.getBlockedChannels()) {
+      int officeId = blocked.officeId();
+      if ((officeId == replication.getTopology().getHead().id()
+              || replication.getPromotions().getFormerHeadIds().contains(officeId))
+          && MigrationStore.readPendingVersion(connection) == 0) {
+        scanChannel(connection, exchange, officeId);
+      }
     }
+  }
+
+  private void scanChannel(Connection connection, MigrationExchange exchange, int headId)
+      throws SQLException {
+    ChannelPosition scannedPosition = scannedPositions.getOrDefault(headId, ChannelPosition.START);
     int tableId =
         Sql.queryInt(
             connection,
@@ -80,7 +91,7 @@ public final class MigrationRecovery {
       for (Migration migration : copies) {
         exchange.storeIfNext(connection, headId, migration);
       }
-      scannedPosition = entry.end();
+      scannedPositions.put(headId, entry.end());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import java.util.Set;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -40,11 +41,12 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
       SegmentStore store,
       BooleanSupplier hasProtectedTables,
       IntPredicate hasTokenCondition,
-      Supplier<Topology> topology) {
+      Supplier<Topology> topology,
+      Set<Integer> formerManagerIds) {
     this.store = store;
     this.hasProtectedTables = hasProtectedTables;
     this.topology = topology;
-    gate = new TransferGate(topology.get().getHead().id(), hasTokenCondition);
+    gate = new TransferGate(topology.get().getHead().id(), formerManagerIds, hasTokenCondition);
   }
 
   @Override

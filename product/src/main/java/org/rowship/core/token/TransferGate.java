@@ -1,5 +1,6 @@
 package org.rowship.core.token;
 
+import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.rowship.core.version.VersionVector;
  */
 public final class TransferGate {
   private final int managerId;
+  private final Set<Integer> formerManagerIds;
   private final IntPredicate hasTokenCondition;
   private final Map<Integer, VersionVector> awaitedByChannel = new HashMap<>();
   private final Map<Integer, VersionVector> admittedByChannel = new HashMap<>();
@@ -27,7 +29,8 @@ public final class TransferGate {
   private VersionVector surviving = VersionVector.EMPTY;
 
   /** {@code hasTokenCondition} takes a table ID. */
-  public TransferGate(int managerId, IntPredicate hasTokenCondition) {
+  public TransferGate(int managerId, Set<Integer> formerManagerIds, IntPredicate hasTokenCondition) {
+    this.formerManagerIds = formerManagerIds;
     this.hasTokenCondition = hasTokenCondition;
     this.managerId = managerId;
   }
@@ -62,8 +65,12 @@ public final class TransferGate {
         .filter(
             change ->
                 change.isReleaseOrGrant()
-                    || (change.mayBeTransfer() && change.id().getOfficeId() == managerId))
+                    || (change.mayBeTransfer() && isManager(change.id().getOfficeId())))
         .toList();
+  }
+
+  private boolean isManager(int officeId) {
+    return officeId == managerId || formerManagerIds.contains(officeId);
   }
 
   public boolean hasDeferredTransfers() {

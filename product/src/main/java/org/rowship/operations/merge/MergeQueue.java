@@ -33,7 +33,7 @@ record MergeQueue(Connection connection) {
   /**
    * Version 0 is an adopted row or a retired office's late change. An evicted winner is no delete.
    * The merge of a loser that was set aside would be rejected again. Format 2 writes no marker, but
-   * a winner 2 microseconds after the loser is from {@link SetAsideRule}.
+   * a winner 2 microseconds after the loser is from {@link SetAsideRule}. A former head office is retired before its losers are merged, so only its late changes are excluded.
    *
    * <p>Two deletes are redundant unless they come from different key changes. So is a token
    * transfer that repeats the edit in the table, or one that a revocation has repeated.
@@ -54,7 +54,8 @@ record MergeQueue(Connection connection) {
           ELSE w.is_equal AND greatest(w._version, e.version) <= 1 AND (%9$s OR %10$s AND %11$s OR e.version = 0 AND NOT o.is_retired) END,
         e.row_values IS NOT NULL AND w._version IS NOT NULL,
         e.version = 0 OR w._token_holder <> 0 OR w._edited_at = e.edited_at + interval '2 microseconds'
-          OR o.is_retired OR %8$s,
+          OR o.is_retired AND e.origin >> 48 NOT IN (SELECT office_id FROM rowship.office_move WHERE old_parent_id = 0 AND new_parent_id <> 0)
+          OR %8$s,
         EXISTS (SELECT FROM rowship.missing_base m WHERE (m.table_id, m.key) = (e.table_id, e.key) AND m.sequence_number > ? OFFSET 0)
       FROM (SELECT *, sum(length(row_values)) OVER (ORDER BY key, conflict_id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS preceding_bytes
           FROM (SELECT * FROM rowship.conflict_entry WHERE %2$s AND table_id = ? AND (key, conflict_id) > (?, ?)

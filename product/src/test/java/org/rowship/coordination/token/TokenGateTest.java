@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -63,7 +64,7 @@ class TokenGateTest {
 
   private static TokenGate createGate() {
     Topology topology = FakeReplication.createTree(OFFICE_COUNT - 1, 0);
-    return new TokenGate(null, () -> true, tableId -> false, () -> topology);
+    return new TokenGate(null, () -> true, tableId -> false, () -> topology, Set.of());
   }
 
   /** Returns a change of the head office with the stamp of a revocation. */

@@ -94,7 +94,7 @@ final class SimulatedOffice {
 
   private void startSession() {
     node = new TokenNode(origin, TokenSimulation.HEAD_ID);
-    gate = new TransferGate(TokenSimulation.HEAD_ID, tableId -> false);
+    gate = new TransferGate(TokenSimulation.HEAD_ID, Set.of(), tableId -> false);
     firstVersionVector.clear();
     fenceAnswer = null;
     SimulatedDisk sessionDisk = disk;

@@ -1,5 +1,6 @@
 package org.rowship.core.token;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -22,7 +23,7 @@ class TransferGateTest {
   private static final VersionVector RELEASE = createChanges(HOLDER_ID, 1);
   private static final VersionVector SECOND_GRANT = createChanges(MANAGER_ID, 2);
 
-  private final TransferGate gate = new TransferGate(MANAGER_ID, tableId -> true);
+  private final TransferGate gate = new TransferGate(MANAGER_ID, Set.of(), tableId -> true);
 
   private static VersionVector createChanges(int officeId, long counter) {
     return VersionVector.of((long) officeId << 48, CounterSet.of(counter));
@@ -65,6 +66,17 @@ class TransferGateTest {
   }
 
   @Test
+  void revocationByAFormerManagerWaitsForItsBase() {
+    Change grant = createGrant(1, 1, Stamp.REVOCATION_EPOCH_STEP + 3, 1);
+    Stamp stamp = new Stamp(new ChangeId(7L << 48, 1), 9, 0, 7, grant.stamp().tokenEpoch());
+    Change revocation = new Change(grant.key(), 1, new byte[0], stamp, grant.base());
+    assertThat(
+            new TransferGate(MANAGER_ID, Set.of(7), tableId -> true)
+                .findPredecessors(List.of(revocation)))
+        .isEqualTo(RELEASE);
+  }
+
+  @Test
   void firstTokenOfAKeyIsNotDeferred() {
     List<Change> grants = List.of(createGrant(1, 1, 3, 1), createGrant(2, 2, 1, 1));
     assertThat(gate.deferTransfers(MANAGER_ID, grants, NONE)).isEqualTo(grants);
@@ -76,7 +88,7 @@ class TransferGateTest {
     List<Change> grants = List.of(new Change(row.key(), 1, null, row.stamp(), row.base()));
     assertThat(gate.deferTransfers(MANAGER_ID, grants, NONE)).isEqualTo(grants);
     assertThat(
-            new TransferGate(MANAGER_ID, tableId -> false).deferTransfers(MANAGER_ID, grants, NONE))
+            new TransferGate(MANAGER_ID, Set.of(), tableId -> false).deferTransfers(MANAGER_ID, grants, NONE))
         .isEmpty();
   }
 
