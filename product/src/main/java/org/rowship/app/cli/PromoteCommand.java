@@ -156,21 +156,25 @@ final class PromoteCommand extends ReportCommand {
     Deadline nextReport = Deadline.after(REPORT_DELAY);
     while (true) {
       long term = status == null ? 0 : status.term();
+      String delay;
       try {
         status =
             client.call(
                 PromotionStatus.ADVANCE,
                 new PromotionStatus.Request(destroyedNames, dryRun.isEnabled(), term));
+        if (status.phase().compareTo(phase) >= 0 || deadline.isExpired()) {
+          return status;
+        }
+        delay = " for " + status.waitingFor();
       } catch (AdminException e) {
-        // The agent's session restarts after the commit.
-        if (status == null || !e.isUnavailable()) {
+        // The agent may be starting, and its session restarts after the commit.
+        if (!e.isUnavailable() || deadline.isExpired()) {
           throw e;
         }
+        delay = ": " + e.getMessage();
       }
-      if (status.phase().compareTo(phase) >= 0 || deadline.isExpired()) {
-        return status;
-      } else if (nextReport.isExpired()) {
-        System.err.println("still waiting for " + status.waitingFor());
+      if (nextReport.isExpired()) {
+        System.err.println("still waiting" + delay);
         nextReport = Deadline.after(REPORT_DELAY);
       }
       Thread.sleep(STEP_DELAY.toMillis());

@@ -116,13 +116,20 @@ public final class RowRecovery {
 
   /** One thread calls it at each {@link #INTERVAL}. */
   public void runPass() throws InterruptedException {
-    if (!replication.isHeadOffice()) {
+    if (getCoordinatorId() != replication.getOfficeId()) {
       requestRecovery();
     } else if (requestDeadline.isExpired() || !replication.hasRows()) {
       decision = RowRecoveryRule.Decision.NONE;
     } else {
       runRound();
     }
+  }
+
+  /** An office that is being promoted waits for the old head office's changes at partial offices. */
+  private int getCoordinatorId() {
+    return replication.getPromotions().listPending().stream()
+        .map(attempt -> attempt.office().id())
+        .reduce(replication.getTopology().getHead().id(), (earlier, later) -> later);
   }
 
   /** A surplus is normal for a moment after each new link. */
@@ -135,9 +142,9 @@ public final class RowRecovery {
       return;
     }
     Topology topology = replication.getTopology();
-    Response response = new Response(VersionVector.EMPTY, Set.of(topology.getHead().id()));
+    Response response = new Response(VersionVector.EMPTY, Set.of(getCoordinatorId()));
     try {
-      response = rpc.call(topology.getHead().id(), REQUEST, new Json.Empty(), CALL_TIMEOUT);
+      response = rpc.call(getCoordinatorId(), REQUEST, new Json.Empty(), CALL_TIMEOUT);
     } catch (RpcException e) {
       LOG.debug("the request for row recovery will be repeated", e);
     }
@@ -158,10 +165,10 @@ public final class RowRecovery {
 
   private void runRound() throws InterruptedException {
     Map<Integer, CompletableFuture<@Nullable RecoveryState>> calls = new HashMap<>();
-    for (Office office : replication.getTopology().getActiveOffices()) {
+    for (int officeId : getActiveIds()) {
       calls.put(
-          office.id(),
-          rpc.callAsync(office.id(), GET_STATE, new Json.Empty(), CALL_TIMEOUT)
+          officeId,
+          rpc.callAsync(officeId, GET_STATE, new Json.Empty(), CALL_TIMEOUT)
               .<@Nullable RecoveryState>handle((state, failure) -> state));
     }
     Map<Integer, RecoveryState> states = new HashMap<>();
@@ -173,8 +180,7 @@ public final class RowRecovery {
         }
       }
       Topology topology = replication.getTopology();
-      Set<Integer> activeIds =
-          topology.getActiveOffices().stream().map(Office::id).collect(Collectors.toSet());
+      Set<Integer> activeIds = getActiveIds();
       decision =
           rule.recordRound(
               states,
@@ -185,6 +191,13 @@ public final class RowRecovery {
     } catch (ExecutionException e) {
       LOG.warn("row recovery will be repeated: {}", e.getMessage());
     }
+  }
+
+  private Set<Integer> getActiveIds() {
+    return replication.getTopology().getActiveOffices().stream()
+        .map(Office::id)
+        .filter(id -> replication.getPromotions().findFence(id) == null)
+        .collect(Collectors.toSet());
   }
 
   private void closeCounters(VersionVector closable)

@@ -35,6 +35,9 @@ public final class PromotionRules {
       throw new IllegalArgumentException(
           "%s is not a child of the head office %s; run this command at a standby or a hub that is"
               .formatted(office.name(), head.name()));
+    } else if (office.isPartial()) {
+      throw new IllegalArgumentException(
+          office.name() + " holds only the rows of its subscription; promote a standby or a hub");
     } else if (office.address() == null) {
       throw new IllegalArgumentException(
           office.name() + " has no address that children can dial; promote a standby or a hub");
