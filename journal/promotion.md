@@ -1,0 +1,61 @@
+# Replacing a destroyed head office
+
+The head office manages tokens, issues migrations and edits the membership. Until 0.3.0, a destroyed one had to be rebuilt, which copies all rows
+before any token moves. The goal was 30 s from one command until tokens move, at any table size.
+
+## The design, and where it left the model
+
+A Python model had settled the outline: fence the old head office at every office that can have its last changes, catch up, and commit. It failed 2
+of 500 runs, in which a hub was restored to before the fence while the old head office ran.
+
+**The decision is a gossiped record, not a row.** The first plan was a replicated table. But a fence must outlast a restore of the database, and an
+office needs the new tree before it has the link over which the rows would come. So `Promotions` travels with the revocations and with every close
+reason, is kept in the directory, and overrides `rowship.office`. The one transaction follows the record. If a crash or a restore loses it and no
+office has it, the new head office runs the rounds again and rewrites it. Terms start at the clock's milliseconds, so that an old disk repeats none.
+
+**Each candidate has its own fence.** With one highest term for all, the cancellation of a later promotion would lift the fence of an earlier one
+that is about to commit. The simulation's `CANCELLATION_LIFTS_ALL_FENCES` shows that.
+
+**The catch-up waits only for the changes of destroyed and retired offices.** A depot's backlog cannot hold a grant.
+
+## The restored hub
+
+The gap is wider than the model said. The operator need not be wrong: a stopped head office can have a grant or a migration that it never shipped,
+and ships it after a restart to a hub that has forgotten the fence.
+
+| Option | Result |
+|---|---|
+| A hub that has not caught up waits for the other hubs before it dials the head office | Rejected. A block-level restore looks like a reboot, so one dead hub would cut off every hub that reboots |
+| The head office grants and migrates only while a caught-up child is connected | Rejected. It stalls tokens after a double fault in networks that never promote, and does not stop changes from before the fence |
+| The hub waits 10 s for its neighbors, as for retirements | Narrows the gap only. Not built, because the announcement to the old head office already does that |
+| The record names the accepted changes, and an office that has more halts | Chosen. It costs nothing without a promotion, and the recovery of a rollback keeps the office's own edits |
+
+Wrong guess: that any hello could be compared with the accepted changes. The copies of late edits have origins of the old head office too
+(`origin ^ 1`), and nothing in a version vector tells them from originals. So each office checks itself once, when its session starts after the
+news and before it has received anything, and stores the result in its database. A halt also needs a peer without those changes. Otherwise two such
+offices would each discard the edits that the other has.
+
+What remains: an office that hears only the old head office can use its grants until it meets the others.
+
+## The old head office's tokens
+
+The design let `RetiredHolders` revoke them. The head office holds every row that nobody has requested, so that would rewrite whole tables, and each
+grant would wait behind those changes: 12 million rows at 75 bytes are 12 minutes on 10 Mbit/s. A paced sweep still fills a thin link for hours.
+Letting the guard treat a former head office's token as the new one's would make an edit double as a revocation, which the arithmetic of epochs and
+versions does not allow. So only table tokens are revoked at once, and rows on request. The price is that the new head office's applications must
+call `acquire_token`.
+
+## What the tests found
+
+- The fault test's first run with a promotion had 72 violations of `merged`: the merger skips the losers of retired offices, which included the old
+  head office's ordinary edits.
+- `FenceIT` found that the rewritten `network.yaml` was unreadable, because a moved depot's stored fallback was now its parent. Every command in
+  that directory failed. The file now has the tree alone.
+- By reading: row recovery ran only at the head office, so a promotion would have waited for ever for changes that survive only at a partial office.
+  The candidate now runs it. If that promotion is then cancelled and the old head office returns, the counters that it closed hide those rows from
+  replication, and anti-entropy must repair them.
+- The simulation never caught a planted fault that ignores restarts between two answers, in 1,000 seeds. `FenceRoundsTest` covers that rule instead.
+
+## Measurements
+
+MEASUREMENTS
