@@ -58,4 +58,12 @@ call `acquire_token`.
 
 ## Measurements
 
-MEASUREMENTS
+Seconds from the start of the command until an office has acquired and written a row that the old head office held. Each is one run, with all
+offices on 4 cores of a host whose load average was 145 to 200 on 32 cores. The head office had been killed 10 s before. About 3 s of each are the ping
+that the old head office must not answer.
+
+| Network | Protected rows | First office | Last office | Second promotion, last office |
+|---|---|---|---|---|
+| 3 hubs, 3 depots | 10,000 | 6.4 | 8.6 | 8.1 |
+| 2 hubs, 1 depot | 3,000,000 | 5.5 | 6.3 | |
+| 3 hubs, 3 depots, links of 1 Mbit/s with 300 ms each way | 10,000 | 9.0 | 15.9 | 14.8 |

@@ -16,7 +16,7 @@ from .connection import connect_cursor
 from .fault_events import FaultEvent
 from .fault_plan import MOVE_KINDS, PlannedFault
 from .local_cluster import CommandError, LocalCluster
-from .promotion import promote_office
+from .promotion import promote_office, wait_for_promotion
 
 LOG = logging.getLogger(__name__)
 # It is valid whichever earlier migrations were skipped or lost.
@@ -44,6 +44,7 @@ def inject_faults(
 
 def inject_fault(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]:
     if fault.kind in ("restore", "wipe"):
+        wait_for_promotion(cluster, fault)
         return replace_disk(cluster, fault)
     if fault.kind == "promotion":
         return promote_office(cluster, fault.option)

@@ -128,7 +128,8 @@ class FenceIT {
 
     cluster.start("hub-1", ProcessKind.AGENT);
     network.waitUntilLogged("hub-2", "replication is halted: this office has changes");
-    assertThat(cluster.queryString("hub-1", "SELECT count(*) FROM rowship.conflict")).isEqualTo("0");
+    assertThat(cluster.queryString("hub-1", "SELECT count(*) FROM rowship.conflict"))
+        .isEqualTo("0");
 
     cluster.getOffice("hub-2").stop();
     cluster.start("hub-2", ProcessKind.DATABASE);

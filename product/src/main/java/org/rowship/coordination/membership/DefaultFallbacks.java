@@ -1,6 +1,5 @@
 package org.rowship.coordination.membership;
 
-import org.rowship.platform.database.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Sql;
 import org.rowship.replication.progress.OfficeProgress;
 
 /**

@@ -1,14 +1,13 @@
 package org.rowship.coordination.migration;
 
-import org.rowship.storage.log.ChannelStatus;
-import java.util.HashMap;
-import java.util.Map;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowImage;
 import org.rowship.core.segment.ChannelPosition;
@@ -17,14 +16,16 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;
 
 /**
- * Reads a migration from the channel of the head office or a former one, if that is blocked for lack of it. The head
- * office may have lost its disk after sending the segment and before {@link MigrationExchange} ran.
+ * Reads a migration from the channel of the head office or a former one, if that is blocked for
+ * lack of it. The head office may have lost its disk after sending the segment and before {@link
+ * MigrationExchange} ran.
  */
 public final class MigrationRecovery {
   /** The index of {@code discarded_entry.table_name} among the non-key columns in name order. */

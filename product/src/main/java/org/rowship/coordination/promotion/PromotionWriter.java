@@ -7,7 +7,6 @@ import org.rowship.core.promotion.PromotionRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Promotions;
-import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.Sql;
 
 /** Writes the tree of the committed promotions to the new head office's database. */

@@ -125,7 +125,9 @@ public final class RowRecovery {
     }
   }
 
-  /** An office that is being promoted waits for the old head office's changes at partial offices. */
+  /**
+   * An office that is being promoted waits for the old head office's changes at partial offices.
+   */
   private int getCoordinatorId() {
     return replication.getPromotions().listPending().stream()
         .map(attempt -> attempt.office().id())

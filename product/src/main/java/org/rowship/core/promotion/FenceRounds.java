@@ -23,7 +23,7 @@ public final class FenceRounds {
 
   private final int officeId;
   private final Set<Integer> destroyedIds;
-  private final Map<Integer, Long> sessionIds = new HashMap<>();
+  private final Map<Integer, RecoveryReport> earlierReports = new HashMap<>();
   private Set<Integer> requiredIds = Set.of();
 
   /**
@@ -33,7 +33,8 @@ public final class FenceRounds {
    * @param aheadIds those that have a change or a migration that this office must get first
    * @param isStable whether each required office has answered, in a session that an earlier round
    *     has seen. Otherwise a change could have passed to an office that had answered already, and
-   *     then been lost at its sender
+   *     then been lost at its sender. A link to a sender's earlier session can still hold such a
+   *     change
    */
   public record Progress(List<Integer> silentIds, List<Integer> aheadIds, boolean isStable) {
     public boolean isComplete() {
@@ -86,15 +87,24 @@ public final class FenceRounds {
         }
         continue;
       }
-      Long earlierSessionId = sessionIds.put(id, report.recovery().sessionId());
-      isStable &= earlierSessionId != null && earlierSessionId == report.recovery().sessionId();
+      isStable &= isStable(id, report.recovery());
       VersionVector missing = report.recovery().versionVector().subtract(applied);
       if (report.migrationVersion() > migrationVersion
           || !missing.filterOffices(author -> isAwaited(author, id, scope)).isEmpty()) {
         aheadIds.add(id);
       }
     }
+    reports.forEach((id, report) -> earlierReports.put(id, report.recovery()));
     return new Progress(List.copyOf(silentIds), List.copyOf(aheadIds), isStable);
+  }
+
+  private boolean isStable(int reporterId, RecoveryReport report) {
+    RecoveryReport earlier = earlierReports.get(reporterId);
+    return earlier != null
+        && earlier.sessionId() == report.sessionId()
+        && earlierReports.entrySet().stream()
+            .filter(peer -> requiredIds.contains(peer.getKey()) || peer.getKey() == officeId)
+            .noneMatch(peer -> report.hasStaleLink(reporterId, peer.getKey(), peer.getValue()));
   }
 
   /**

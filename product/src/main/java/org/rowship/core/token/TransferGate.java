@@ -1,9 +1,9 @@
 package org.rowship.core.token;
 
-import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.rowship.core.change.Change;
@@ -29,7 +29,8 @@ public final class TransferGate {
   private VersionVector surviving = VersionVector.EMPTY;
 
   /** {@code hasTokenCondition} takes a table ID. */
-  public TransferGate(int managerId, Set<Integer> formerManagerIds, IntPredicate hasTokenCondition) {
+  public TransferGate(
+      int managerId, Set<Integer> formerManagerIds, IntPredicate hasTokenCondition) {
     this.formerManagerIds = formerManagerIds;
     this.hasTokenCondition = hasTokenCondition;
     this.managerId = managerId;

@@ -133,7 +133,8 @@ public record Promotions(List<Promotion> attempts) {
     offices.replaceAll(
         office -> {
           if (retiredIds.contains(office.id())) {
-            return new Office(office.id(), office.name(), headId, office.address(), true, office.subscription());
+            return new Office(
+                office.id(), office.name(), headId, office.address(), true, office.subscription());
           } else if (office.id() == headId) {
             return office.withParent(Office.NONE);
           }

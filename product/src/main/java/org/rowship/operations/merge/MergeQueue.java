@@ -33,7 +33,8 @@ record MergeQueue(Connection connection) {
   /**
    * Version 0 is an adopted row or a retired office's late change. An evicted winner is no delete.
    * The merge of a loser that was set aside would be rejected again. Format 2 writes no marker, but
-   * a winner 2 microseconds after the loser is from {@link SetAsideRule}. A former head office is retired before its losers are merged, so only its late changes are excluded.
+   * a winner 2 microseconds after the loser is from {@link SetAsideRule}. A former head office is
+   * retired before its losers are merged, so only its late changes are excluded.
    *
    * <p>Two deletes are redundant unless they come from different key changes. So is a token
    * transfer that repeats the edit in the table, or one that a revocation has repeated.

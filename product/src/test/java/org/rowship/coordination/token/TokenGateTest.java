@@ -1,6 +1,5 @@
 package org.rowship.coordination.token;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.ChangeKind;

@@ -2,11 +2,13 @@ package org.rowship.core.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.rowship.core.token.LinkPeers;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.RecoveryScope;
 import org.rowship.core.topology.Office;
@@ -30,7 +32,8 @@ class FenceRoundsTest {
 
   private final FenceRounds rounds = new FenceRounds(2, Set.of(1));
 
-  private static FenceReport createReport(long sessionId, boolean isResumed, VersionVector changes) {
+  private static FenceReport createReport(
+      long sessionId, boolean isResumed, VersionVector changes) {
     return new FenceReport(
         Promotions.NONE, new RecoveryReport(sessionId, isResumed, Set.of(), changes), 0, 1);
   }
@@ -60,8 +63,33 @@ class FenceRoundsTest {
   void oldDiskNeedsTheAnswersOfItsNeighbors() {
     FenceReport restored = createReport(1, false, VersionVector.EMPTY);
 
-    assertThat(recordRound(restored)).isEqualTo(new FenceRounds.Progress(List.of(), List.of(), false));
+    assertThat(recordRound(restored))
+        .isEqualTo(new FenceRounds.Progress(List.of(), List.of(), false));
     assertThat(recordRound(restored).silentIds()).containsExactly(4);
+  }
+
+  @Test
+  void linkToAnEarlierSessionMustCloseFirst() {
+    FenceReport linked =
+        new FenceReport(
+            Promotions.NONE,
+            new RecoveryReport(
+                1, true, Set.of(), VersionVector.EMPTY, new LinkPeers(Set.of(3), Set.of(3))),
+            0,
+            1);
+    FenceReport restored =
+        new FenceReport(
+            Promotions.NONE,
+            new RecoveryReport(
+                1, false, Set.of(), VersionVector.EMPTY, new LinkPeers(Set.of(), Set.of())),
+            0,
+            1);
+    Map<Integer, FenceReport> reports = new HashMap<>(Map.of(2, linked, 3, restored, 4, CURRENT));
+    rounds.recordRound(reports, VersionVector.EMPTY, 0, SCOPE);
+
+    assertThat(rounds.recordRound(reports, VersionVector.EMPTY, 0, SCOPE).isComplete()).isFalse();
+    reports.put(2, CURRENT);
+    assertThat(rounds.recordRound(reports, VersionVector.EMPTY, 0, SCOPE).isComplete()).isTrue();
   }
 
   @Test

@@ -38,7 +38,9 @@ class PromotionRulesTest {
     Set<Integer> retiredIds = PromotionRules.findRetiredIds(TREE, hub, List.of("hub-3"));
     Promotions promotions =
         Promotions.of(
-            Promotions.NONE.createAttempt(hub, 1, retiredIds, 1).toCommitted(VersionVector.EMPTY, 0));
+            Promotions.NONE
+                .createAttempt(hub, 1, retiredIds, 1)
+                .toCommitted(VersionVector.EMPTY, 0));
 
     PromotionRules.TreeChange change = PromotionRules.planTree(TREE, promotions);
 
@@ -55,7 +57,8 @@ class PromotionRulesTest {
 
   @Test
   void refusesAnOfficeThatNobodyCanDialAndItsOwnRetirement() {
-    assertThatThrownBy(() -> PromotionRules.findRetiredIds(TREE, TREE.findOffice("annex"), List.of()))
+    assertThatThrownBy(
+            () -> PromotionRules.findRetiredIds(TREE, TREE.findOffice("annex"), List.of()))
         .hasMessageContaining("annex has no address");
     assertThatThrownBy(
             () -> PromotionRules.findRetiredIds(TREE, TREE.findOffice("hub-1"), List.of("hub-1")))

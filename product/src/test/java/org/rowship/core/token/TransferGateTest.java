@@ -1,9 +1,9 @@
 package org.rowship.core.token;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -88,7 +88,8 @@ class TransferGateTest {
     List<Change> grants = List.of(new Change(row.key(), 1, null, row.stamp(), row.base()));
     assertThat(gate.deferTransfers(MANAGER_ID, grants, NONE)).isEqualTo(grants);
     assertThat(
-            new TransferGate(MANAGER_ID, Set.of(), tableId -> false).deferTransfers(MANAGER_ID, grants, NONE))
+            new TransferGate(MANAGER_ID, Set.of(), tableId -> false)
+                .deferTransfers(MANAGER_ID, grants, NONE))
         .isEmpty();
   }
 

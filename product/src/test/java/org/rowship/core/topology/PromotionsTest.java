@@ -15,7 +15,8 @@ class PromotionsTest {
   private static final Office HUB_2 = new Office(3, "hub-2", 1, "hub-2:1", false);
   private static final Topology TREE = new Topology(List.of(HEAD, HUB_1, HUB_2));
   private static final Promotion FIRST = Promotions.NONE.createAttempt(HUB_1, 1, Set.of(1), 100);
-  private static final Promotion SECOND = Promotions.of(FIRST).createAttempt(HUB_2, 1, Set.of(1), 5);
+  private static final Promotion SECOND =
+      Promotions.of(FIRST).createAttempt(HUB_2, 1, Set.of(1), 5);
 
   private static Promotions listOf(Promotion... attempts) {
     return new Promotions(List.of(attempts));

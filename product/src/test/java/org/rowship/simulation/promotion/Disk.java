@@ -17,7 +17,12 @@ import org.rowship.core.version.VersionVector;
 final class Disk {
   /** Either a transfer of the row's token, or the rows of a promotion. */
   record Change(
-      ChangeId id, ChangeId baseId, long epoch, int holderId, @Nullable Topology tree, List<OfficeMove> moves) {}
+      ChangeId id,
+      ChangeId baseId,
+      long epoch,
+      int holderId,
+      @Nullable Topology tree,
+      List<OfficeMove> moves) {}
 
   final Set<Change> changes = new LinkedHashSet<>();
 

@@ -4,7 +4,10 @@ package org.rowship.simulation.promotion;
 enum Invariant {
   /** No two surviving promotions replace the same head office. */
   ONE_HEAD_OFFICE,
-  /** Of the offices that share a head office, or have no other running, one may write the row, and the transfers of its token form one chain. */
+  /**
+   * Of the offices that share a head office, or have no other running, one may write the row, and
+   * the transfers of its token form one chain.
+   */
   ONE_WRITER,
   /** Those offices have no two migrations with one version. */
   UNIQUE_MIGRATIONS,

@@ -41,11 +41,13 @@ final class Network {
       int depotId = hubId + HUB_IDS.size();
       offices.addAll(List.of(createOffice(hubId, FIRST_HEAD_ID), createOffice(depotId, hubId)));
       fallbacks.add(FallbackRow.ofList(hubId, HUB_IDS));
-      fallbacks.add(FallbackRow.ofList(depotId, List.of(HUB_IDS.get((index + 1) % HUB_IDS.size()))));
+      fallbacks.add(
+          FallbackRow.ofList(depotId, List.of(HUB_IDS.get((index + 1) % HUB_IDS.size()))));
     }
     Disk seed = new Disk();
     Topology tree = new Topology(offices, new Fallbacks(fallbacks));
-    seed.addChange(new Disk.Change(createId(FIRST_HEAD_ID), ChangeId.NONE, 0, FIRST_HEAD_ID, tree, List.of()));
+    seed.addChange(
+        new Disk.Change(createId(FIRST_HEAD_ID), ChangeId.NONE, 0, FIRST_HEAD_ID, tree, List.of()));
     offices.forEach(office -> servers.put(office.id(), new Server(office.id(), seed.copy())));
   }
 
@@ -183,7 +185,9 @@ final class Network {
   }
 
   private void addChange(Server server, long epoch, int holderId) {
-    server.disk.addChange(new Disk.Change(createId(server.id), server.disk.getToken().id(), epoch, holderId, null, List.of()));
+    server.disk.addChange(
+        new Disk.Change(
+            createId(server.id), server.disk.getToken().id(), epoch, holderId, null, List.of()));
   }
 
   void writeTree(Server server, Topology tree, List<OfficeMove> moves) {

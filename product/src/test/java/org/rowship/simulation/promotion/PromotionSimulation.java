@@ -1,6 +1,5 @@
 package org.rowship.simulation.promotion;
 
-import org.rowship.core.version.ChangeId;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Promotion;
 import org.rowship.core.topology.Promotions;
+import org.rowship.core.version.ChangeId;
 
 /** One run: the head office fails, and operators start and cancel promotions between faults. */
 final class PromotionSimulation {
@@ -215,7 +215,9 @@ final class PromotionSimulation {
       for (Disk.Change change : server.disk.changes) {
         Invariant.ONE_WRITER.require(
             change.tree() != null
-                || successorIds.computeIfAbsent(change.baseId(), unused -> change.id()).equals(change.id()),
+                || successorIds
+                    .computeIfAbsent(change.baseId(), unused -> change.id())
+                    .equals(change.id()),
             "two transfers have one base");
       }
       for (int index = 0; index < server.disk.migrationIds.size(); index++) {
@@ -251,7 +253,11 @@ final class PromotionSimulation {
       Invariant.RECOVERY.require(
           server.isCaughtUp
               && server.disk.changes.equals(first.changes)
-              && server.disk.getStoredTree().getActiveOffices().equals(first.getTree().getActiveOffices())
+              && server
+                  .disk
+                  .getStoredTree()
+                  .getActiveOffices()
+                  .equals(first.getTree().getActiveOffices())
               && server.disk.promotions.listPending().isEmpty(),
           "office " + server.id + " has not recovered");
     }
