@@ -43,6 +43,16 @@ def is_replicated(table_name):
         return cursor.rowcount > 0
 
 
+def find_scope(table_names):
+    """Returns the scope columns of the first of these tables that has any, or an empty list."""
+    with connection.cursor() as cursor:
+        for table in json.loads(run_rowship("table", "list", "--json"))["tables"]:
+            cursor.execute("SELECT relname FROM pg_class WHERE oid = to_regclass(%s)", [table["name"]])
+            if table.get("scope") and cursor.fetchone()[0] in table_names:
+                return table["scope"]
+    return []
+
+
 def list_link_models(migration, at_end):
     """Returns the models that Django creates for many-to-many fields, by their table names."""
     state = MigrationExecutor(connection).loader.project_state((migration.app_label, migration.name), at_end)
@@ -109,4 +119,14 @@ class Command(BaseCommand):
         for table_name, model in list_link_models(migration, at_end=True).items():
             linked_tables = [field.related_model._meta.db_table for field in model._meta.fields if field.is_relation]
             if table_name not in earlier_models and all(map(is_replicated, linked_tables)) and not is_replicated(table_name):
-                self.stdout.write(run_rowship("table", "add", connection.ops.quote_name(table_name)))
+                self.add_table(table_name, find_scope(linked_tables))
+
+    def add_table(self, table_name, scope):
+        """A table with a scope first gets those columns from the fix script, which a dry run prints."""
+        arguments = ["table", "add", connection.ops.quote_name(table_name)]
+        if scope:
+            arguments += ["--scope", ",".join(scope)]
+            dry_run = subprocess.run(["rowship", *arguments, "--dry-run"], capture_output=True, text=True)
+            if dry_run.returncode != 0 and dry_run.stdout:
+                self.apply_script(f"{table_name}.scope.sql", [dry_run.stdout])
+        self.stdout.write(run_rowship(*arguments))

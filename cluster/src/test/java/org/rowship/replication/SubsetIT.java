@@ -111,7 +111,7 @@ class SubsetIT {
     cluster
         .applyMigration(
             """
-            CREATE TABLE label (id int, site int, day date, PRIMARY KEY (id, day));
+            CREATE TABLE label (id int, site int NOT NULL, day date, PRIMARY KEY (id, day));
             CREATE TABLE seal (id int, from_site int, to_site smallint, PRIMARY KEY (id, from_site), FOREIGN KEY (id, from_site, to_site) REFERENCES shipment)
             """)
         .assertSuccess();
@@ -204,7 +204,7 @@ class SubsetIT {
     assertThat(cluster.queryStrings("depot-2", "SELECT id FROM step ORDER BY 1"))
         .containsExactly("1", "3");
     assertThatThrownBy(() -> cluster.execute("head", "INSERT INTO job VALUES (1, 30)"))
-        .hasMessageContaining("job_id_key");
+        .hasMessageContaining("job_pkey");
   }
 
   @Test

@@ -44,7 +44,7 @@ final class TableAddCommand implements Callable<Integer> {
       split = ",",
       hidden = true,
       description =
-          "The key columns by which offices subscribe to the rows. Default: each office holds all.")
+          "The columns by which offices subscribe to the rows. With --dry-run, prints the script that puts them into the keys. Default: each office holds all rows.")
   private @Nullable List<String> scopeColumns;
 
   @Override
@@ -67,10 +67,10 @@ final class TableAddCommand implements Callable<Integer> {
       return ScopeConfig.NONE;
     }
     UnreleasedFeature.SUBSETS.checkOption("--scope");
-    if (scopeColumns.isEmpty() || scopeColumns.contains("")) {
+    if (scopeColumns.isEmpty() || scopeColumns.stream().anyMatch(String::isBlank)) {
       throw new IllegalArgumentException(
           "--scope has an empty name; list columns like from_site,to_site, or omit it for a shared table");
     }
-    return ScopeConfig.of(scopeColumns);
+    return ScopeConfig.of(scopeColumns.stream().map(String::strip).toList());
   }
 }

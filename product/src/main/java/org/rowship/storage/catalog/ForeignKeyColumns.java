@@ -13,6 +13,8 @@ import org.rowship.platform.database.Sql;
  *
  * @param name quoted
  * @param definition as in ADD CONSTRAINT
+ * @param deleteAndTimingOptions the clauses ON DELETE and DEFERRABLE. SET NULL and SET DEFAULT name
+ *     their columns, so they keep their meaning in a key with further columns
  * @param isRequired whether each referencing column is NOT NULL
  * @param isOnPartition whether only a partition has it or is referenced
  */
@@ -23,6 +25,7 @@ record ForeignKeyColumns(
     List<String> childColumns,
     List<String> parentColumns,
     String definition,
+    String deleteAndTimingOptions,
     boolean isRequired,
     boolean isOnPartition) {
   private static final String QUERY =
@@ -30,7 +33,12 @@ record ForeignKeyColumns(
       SELECT quote_ident(conname), child::regclass::text, parent::regclass::text,
         ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE (attrelid, attnum) = (conrelid, number)) FROM unnest(conkey) number),
         ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE (attrelid, attnum) = (confrelid, number)) FROM unnest(confkey) number),
-        pg_get_constraintdef(oid), (SELECT bool_and(attnotnull) FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey)),
+        pg_get_constraintdef(oid),
+        concat(' ON DELETE ' || CASE confdeltype WHEN 'c' THEN 'CASCADE' WHEN 'r' THEN 'RESTRICT' WHEN 'n' THEN 'SET NULL' WHEN 'd' THEN 'SET DEFAULT' END,
+          (SELECT ' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')' FROM pg_attribute
+            WHERE confdeltype IN ('n', 'd') AND attrelid = conrelid AND attnum = ANY (coalesce(confdelsetcols, conkey))),
+          CASE WHEN condeferrable THEN ' DEFERRABLE' END, CASE WHEN condeferred THEN ' INITIALLY DEFERRED' END),
+        (SELECT bool_and(attnotnull) FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey)),
         (child, parent) <> (conrelid, confrelid)
       FROM pg_constraint, coalesce(pg_partition_root(conrelid)::oid, conrelid) child, coalesce(pg_partition_root(confrelid)::oid, confrelid) parent
       WHERE contype = 'f' AND conparentid = 0 ORDER BY 2, 1
@@ -48,8 +56,9 @@ record ForeignKeyColumns(
                 Sql.getStrings(row, 4),
                 Sql.getStrings(row, 5),
                 row.getString(6),
-                row.getBoolean(7),
-                row.getBoolean(8)));
+                row.getString(7),
+                row.getBoolean(8),
+                row.getBoolean(9)));
   }
 
   /** Returns whether an office holds a referencing row exactly if it holds the referenced one. */

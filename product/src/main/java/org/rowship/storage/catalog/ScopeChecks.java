@@ -25,8 +25,16 @@ public final class ScopeChecks {
       """
       SELECT format_type(atttypid, atttypmod),
         coalesce((SELECT typname FROM pg_type WHERE oid = (rowship.get_base_type(atttypid, -1)).base_oid AND typnamespace = 'pg_catalog'::regnamespace), ''),
-        attname::text = ANY (rowship.get_key_columns(attrelid))
+        attname::text = ANY (rowship.get_key_columns(attrelid)), attnotnull
       FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND attname = ?
+      """;
+
+  /** The views and functions that select other columns while they group by the primary key. */
+  private static final String KEY_DEPENDENTS =
+      """
+      SELECT coalesce('view ' || (SELECT ev_class::regclass FROM pg_rewrite r WHERE r.oid = objid AND classid = r.tableoid), pg_describe_object(classid, objid, 0))
+      FROM pg_constraint k JOIN pg_depend ON refclassid = k.tableoid AND refobjid = k.oid AND deptype = 'n'
+      WHERE conrelid = ?::regclass AND contype = 'p' AND NOT rowship.get_key_columns(conrelid) @> ?::text[] ORDER BY 1
       """;
 
   private final Connection connection;
@@ -42,7 +50,7 @@ public final class ScopeChecks {
   /** {@code isConvertible} is set if a {@link ScopeConversion} of the table removes it. */
   private record Obstacle(String tableName, String predicate, boolean isConvertible) {}
 
-  private record ScopeColumn(String declaredType, String baseType, boolean isInKey) {}
+  private record ScopeColumn(String declaredType, String baseType, boolean isInKey, boolean isRequired) {}
 
   private ScopeChecks(Connection connection) {
     this.connection = connection;
@@ -97,6 +105,8 @@ public final class ScopeChecks {
     for (TableConfig table : addedTables) {
       checkTable(table);
     }
+    Set<String> inconvertibleNames =
+        obstacles.stream().filter(obstacle -> !obstacle.isConvertible()).map(Obstacle::tableName).collect(Collectors.toSet());
     Set<String> invalidNames =
         obstacles.stream().map(Obstacle::tableName).collect(Collectors.toSet());
     List<ForeignKeyColumns> foreignKeys = ForeignKeyColumns.readAll(connection);
@@ -111,7 +121,7 @@ public final class ScopeChecks {
         new ScopeConversion(
             connection,
             scopesByTableName,
-            Sets.difference(tablesByName.keySet(), replicatedNames),
+            Sets.difference(tablesByName.keySet(), Sets.union(replicatedNames, inconvertibleNames)),
             foreignKeys);
     return obstacles.stream()
         .map(
@@ -128,12 +138,22 @@ public final class ScopeChecks {
         .toList();
   }
 
-  /** Other checks report a table that is missing or already replicated. */
+  /** Other checks report a table that is missing, or is replicated with the same scope. */
   private void checkTable(TableConfig table) throws SQLException {
     String tableName = TableInstaller.findName(connection, table.name()).orElse(null);
-    if (tableName == null
-        || tablesByName.putIfAbsent(tableName, table) != null
-        || table.scope().isEmpty()) {
+    if (tableName == null) {
+      return;
+    }
+    TableConfig replicated = tablesByName.putIfAbsent(tableName, table);
+    if (table.scope().isEmpty()) {
+      return;
+    } else if (replicated != null) {
+      if (!parseNames(replicated).equals(parseNames(table))) {
+        addObstacle(
+            tableName,
+            false,
+            "cannot change while the table is replicated; stop its writers, run 'rowship table remove' for it and the tables that reference it, and add them with --scope");
+      }
       return;
     }
     List<String> columnNames = new ArrayList<>();
@@ -153,6 +173,14 @@ public final class ScopeChecks {
           false,
           "has %d columns; name at most %d".formatted(columnNames.size(), Scope.MAX_COLUMN_COUNT));
     }
+    for (String dependent :
+        Sql.queryStrings(connection, KEY_DEPENDENTS, tableName, columnNames.toArray(String[]::new))) {
+      addObstacle(
+          tableName,
+          false,
+          "needs a new primary key, but the %s groups by the present one; list all its selected columns in GROUP BY"
+              .formatted(dependent));
+    }
     if (table.token()) {
       addObstacle(
           tableName,
@@ -160,6 +188,12 @@ public final class ScopeChecks {
           "cannot be combined with tokens, because a token's first holder may not hold its row; omit the scope or the tokens");
     }
     scopesByTableName.put(tableName, columnNames);
+  }
+
+  private static Set<String> parseNames(TableConfig table) {
+    return table.scope().getColumnNames().stream()
+        .map(ScopeChecks::parseName)
+        .collect(Collectors.toSet());
   }
 
   /** Reads a column's name as SQL does. */
@@ -174,7 +208,7 @@ public final class ScopeChecks {
         Sql.queryFirst(
                 connection,
                 COLUMN,
-                row -> new ScopeColumn(row.getString(1), row.getString(2), row.getBoolean(3)),
+                row -> new ScopeColumn(row.getString(1), row.getString(2), row.getBoolean(3), row.getBoolean(4)),
                 tableName,
                 name)
             .orElse(null);
@@ -182,7 +216,7 @@ public final class ScopeChecks {
       addObstacle(
           tableName,
           true,
-          "names the column %s, which does not exist; add it to the table and its primary key, or correct the name"
+          "names the column %s, which does not exist; correct the name, or add the column. The fix script adds it to a table that has a NOT NULL foreign key to a scoped table"
               .formatted(name));
     } else if (!SCOPE_TYPES.contains(column.baseType())) {
       addObstacle(
@@ -190,6 +224,12 @@ public final class ScopeChecks {
           false,
           "has the column %s of type %s; use a smallint, integer, bigint, text or varchar column"
               .formatted(name, column.declaredType()));
+    } else if (!column.isRequired()) {
+      addObstacle(
+          tableName,
+          false,
+          "has the column %s, which allows NULL and so cannot be in the primary key; make it NOT NULL, with a default such as 0 for rows that belong to no site yet"
+              .formatted(name));
     } else if (!column.isInKey()) {
       addObstacle(
           tableName,
