@@ -6,6 +6,13 @@ import { classifyOffice, formatBacklog, formatLag, formatLastContact } from "./o
 import { createPlot } from "./plot.js";
 
 let officeName = null;
+let scopesText = "unknown";
+
+/** Scopes change only with a migration, so they are read when a partial office is selected. */
+async function loadScopes() {
+  const { tables } = await callApi("console/scopes", {}).catch(() => ({}));
+  scopesText = tables ? tables.map(({ name, scope }) => `${name} (${scope.join(", ")})`).join(", ") || "no table yet" : "unknown";
+}
 
 const formatRows = (rows) => (rows === null ? "unknown" : `${formatCount(rows)} rows`);
 
@@ -29,6 +36,7 @@ const listFacts = (office) => [
   ["Last report", office.report_age_seconds === null ? "none" : `${formatSeconds(office.report_age_seconds)} ago`],
   ["Database", office.database],
   office.subscription && ["Subscription", office.subscription.join(", ")],
+  office.subscription && ["Applies to", scopesText],
   ...(office.link ? listLinkFacts(office) : []),
   ["To apply", formatRows(office.apply_backlog_rows)],
   ["Bottleneck", formatIdentifier(office.bottleneck)],
@@ -42,6 +50,7 @@ export function renderOffice(office, problems, hasLinkControls) {
   const series = getSeries(office.id);
   const createHeading = (title, value) => createElement("h3", {}, title, createElement("span", {}, value));
   if (office.name !== officeName) showMessage("link-message", "");
+  if (office.subscription && (office.name !== officeName || scopesText === "unknown")) loadScopes();
   officeName = office.name;
   getElement("link-controls").hidden = !hasLinkControls || !office.link;
   updateChildren(getElement("office-detail"), [

@@ -8,11 +8,14 @@ const TONES_BY_URGENCY = ["down", "behind", "unknown", "healthy"];
 const nodesByName = new Map();
 let renderedLayout = "";
 
-/** Returns the subtrees with a name that contains `query`, the most urgent first. */
+const matchesQuery = ({ name, subscription = [] }, query) =>
+  name.toLowerCase().includes(query) || subscription.some((value) => value.toLowerCase() === query);
+
+/** Returns the subtrees with an office that matches `query`, the most urgent first. */
 function createLayout(offices, status, query) {
   const layouts = offices.flatMap((office) => {
     const children = createLayout(status.offices.filter((child) => child.parent === office.name), status, query);
-    if (!children.length && !office.name.toLowerCase().includes(query)) return [];
+    if (!children.length && !matchesQuery(office, query)) return [];
     const ownRank = TONES_BY_URGENCY.indexOf(classifyOffice(office, status.problems).tone);
     return [{ name: office.name, children, rank: Math.min(ownRank, ...children.map((child) => child.rank)) }];
   });
@@ -51,7 +54,7 @@ export function renderTree(status, selectedName) {
     const [, caption, sparkline] = node.firstChild.children;
     node.className = state.tone;
     node.firstChild.ariaPressed = office.name === selectedName;
-    caption.textContent = describeOffice(office, state);
+    caption.textContent = describeOffice(office, state) + (office.subscription ? " · partial" : "");
     sparkline.replaceChildren(createSparkline(getSeries(office.id)));
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.app.console.ScopeEndpoint;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -47,6 +48,7 @@ final class Operations implements AutoCloseable {
     ConsoleSite.register(admin);
     ConflictEndpoints.register(admin, directory.getDatabase());
     TokenEndpoints.register(admin, directory.getDatabase());
+    ScopeEndpoint.register(admin, directory.getDatabase());
     hasLinkControls = settings.clusterDirectory() != null;
     Extension.loadExtensions().forEach(extension -> extension.registerEndpoints(admin, settings));
   }

@@ -1,5 +1,7 @@
 package org.rowship.app.cli;
 
+import org.rowship.storage.catalog.SubscriptionChecks;
+import java.sql.Connection;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -57,6 +59,14 @@ final class InitCommand implements Callable<Integer> {
             .createInstaller()
             .findObstacles(network.tables())
             .addIncompatibilitys(server.findErrors());
+    try (Connection connection = office.getDatabase().connect()) {
+      findings =
+          findings.addIncompatibilitys(
+              SubscriptionObstacles.findObstacles(
+                  new SubscriptionChecks(connection, network.tables()),
+                  network.topology().offices(),
+                  configFile));
+    }
     if (findings.obstacles().isEmpty() && dryRun.isEnabled()) {
       findings =
           findings.addIncompatibilitys(office.createInstaller().findRowObstacles(network.tables()));

@@ -1,5 +1,9 @@
 package org.rowship.app.cli;
 
+import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.storage.catalog.SubscriptionChecks;
+import java.sql.SQLException;
+import java.sql.Connection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,7 +72,7 @@ final class InviteCommand extends ReportCommand {
       paramLabel = "VALUE",
       split = ",",
       hidden = true,
-      description = "The scope values whose rows a new office holds. Default: all rows.")
+      description = "The scope values whose rows a new office holds. They never change. Default: all rows.")
   private @Nullable List<String> subscriptionValues;
 
   @Option(
@@ -89,18 +93,42 @@ final class InviteCommand extends ReportCommand {
   record Report(String office, Instant expiresAt, @Nullable String invitation) {}
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, SQLException {
     if (configFile != null
         && outputFile != null
         && Stream.of(officeName, id, parentName, address, subscriptionValues)
             .allMatch(Objects::isNull)) {
-      inviteNetwork(NetworkConfig.read(configFile).topology(), outputFile);
+      Topology topology = NetworkConfig.read(configFile).topology();
+      checkSubscriptions(topology, configFile);
+      inviteNetwork(topology, outputFile);
     } else if (configFile == null && officeName != null) {
       inviteOffice(officeName);
     } else {
       throw new IllegalArgumentException("pass either OFFICE, or --config and --output");
     }
     return 0;
+  }
+
+  /** A bad subscription is refused before the first invitation. An existing one is not checked. */
+  private void checkSubscriptions(Topology topology, Path file) throws IOException, SQLException {
+    List<Office> partialOffices =
+        new ArrayList<>(topology.offices().stream().filter(Office::isPartial).toList());
+    if (!partialOffices.isEmpty()) {
+      try (Connection connection = office.connect()) {
+        for (Office member : OfficeTable.readOffices(connection)) {
+          partialOffices.removeIf(partial -> partial.id() == member.id());
+        }
+        requireNone(
+            SubscriptionObstacles.findObstacles(
+                SubscriptionChecks.ofReplicatedTables(connection), partialOffices, file));
+      }
+    }
+  }
+
+  private static void requireNone(List<String> obstacles) {
+    if (!obstacles.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", obstacles));
+    }
   }
 
   /** Parents come first, because a new office needs its parent. */
@@ -137,11 +165,11 @@ final class InviteCommand extends ReportCommand {
                 .formatted(reports.size(), directory));
   }
 
-  private void inviteOffice(String name) throws IOException, InterruptedException {
+  private void inviteOffice(String name) throws IOException, InterruptedException, SQLException {
     Invitation invitation =
         requestInvitation(
             new AdminClient(office.open()),
-            new InvitationRequest(name, id, parentName, address, lifetime, parseSubscription()));
+            new InvitationRequest(name, id, parentName, address, lifetime, parseSubscription(name)));
     String text = invitation.formatText();
     if (outputFile == null) {
       json.print(new Report(name, invitation.expiresAt(), text), () -> text);
@@ -155,7 +183,7 @@ final class InviteCommand extends ReportCommand {
     }
   }
 
-  private @Nullable Subscription parseSubscription() {
+  private @Nullable Subscription parseSubscription(String name) throws IOException, SQLException {
     if (subscriptionValues == null) {
       return null;
     }
@@ -164,7 +192,14 @@ final class InviteCommand extends ReportCommand {
       throw new IllegalArgumentException(
           "--subscription has no value; list values like 10,11, or omit it for a full office");
     }
-    return Subscription.of(subscriptionValues);
+    Subscription subscription =
+        Subscription.of(subscriptionValues.stream().map(String::strip).toList());
+    try (Connection connection = office.connect()) {
+      requireNone(
+          SubscriptionChecks.ofReplicatedTables(connection)
+              .findObstacles(name, subscription.getValues()));
+    }
+    return subscription;
   }
 
   /** Waits for an agent that has just been started. */

@@ -5,9 +5,10 @@ import picocli.CommandLine.Command;
 /** The {@code rowship office} group. */
 @Command(
     name = "office",
-    description = "Changes the membership of the network.",
+    description = "Shows and changes the membership of the network.",
     footer = "  rowship office move depot-1 --parent hub-2",
     subcommands = {
+      OfficeListCommand.class,
       InviteCommand.class,
       MoveCommand.class,
       FallbackCommand.class,

@@ -1,5 +1,6 @@
 package org.rowship.app.setup;
 
+import org.rowship.storage.catalog.SubscriptionChecks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -24,7 +25,13 @@ public record HeadTableSetup(NetworkConfig network) implements Installer.TableSe
 
   @Override
   public void enableTables(Connection connection, ChangeId seed) throws SQLException {
-    IncompatibilityFinder.findObstacles(connection, network.tables()).requireNoObstacles();
+    SubscriptionChecks checks = new SubscriptionChecks(connection, network.tables());
+    IncompatibilityFinder.findObstacles(connection, network.tables())
+        .addIncompatibilitys(
+            network.topology().offices().stream()
+                .flatMap(office -> checks.findObstacles(office).stream())
+                .toList())
+        .requireNoObstacles();
     ExistingTables.enableTables(connection, network.tables(), seed);
     Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = true");
     TokenResumption.resumeTokens(connection);

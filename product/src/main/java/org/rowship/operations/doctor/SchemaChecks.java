@@ -38,6 +38,7 @@ final class SchemaChecks {
       checks.add(checkHalt(connection));
       checks.add(checkRetirement(connection));
       checks.addAll(checkTables(connection));
+      checks.addAll(SubsetChecks.checkSubsets(connection, officeId));
       checks.addAll(MergeChecks.checkFunctions(connection));
       checks.add(checkEventTriggers(connection));
       checks.add(checkUnadoptedRows(connection));

@@ -108,6 +108,13 @@ final class Metrics {
           labels.add("release", office.release()),
           1);
     }
+    if (office.subscription() != null) {
+      addGauge(
+          "office_subscription_values",
+          "Values in the subscription of a partial office.",
+          labels,
+          office.subscription().getValues().size());
+    }
     if (office.current()) {
       addReport(labels, office);
     }

@@ -17,6 +17,7 @@ public final class StatusText {
   private static final String NONE = "-";
   private static final String UNKNOWN = "unknown";
   private static final int NOTED_REPORT_AGE_SECONDS = 3;
+  private static final int MAX_NOTED_VALUE_COUNT = 8;
 
   private StatusText() {}
 
@@ -102,14 +103,17 @@ public final class StatusText {
   }
 
   private static String formatNote(OfficeStatus office) {
-    if (office.reportAgeSeconds() == null) {
-      return "no report yet";
-    }
     List<String> notes = new ArrayList<>();
     if (office.subscription() != null) {
-      notes.add("subscription " + office.subscription());
+      List<String> values = office.subscription().getValues();
+      notes.add(
+          values.size() <= MAX_NOTED_VALUE_COUNT
+              ? "subscription " + office.subscription()
+              : "subscription of " + values.size() + " values");
     }
-    if (!office.current() || office.reportAgeSeconds() >= NOTED_REPORT_AGE_SECONDS) {
+    if (office.reportAgeSeconds() == null) {
+      notes.add("no report yet");
+    } else if (!office.current() || office.reportAgeSeconds() >= NOTED_REPORT_AGE_SECONDS) {
       notes.add("last report " + formatSeconds(office.reportAgeSeconds()) + " ago");
     }
     office.snapshotTransfers().forEach(transfer -> notes.add(DelayText.describeTransfer(transfer)));

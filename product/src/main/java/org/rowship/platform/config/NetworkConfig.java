@@ -29,6 +29,14 @@ public record NetworkConfig(
     return NetworkConfigParser.parse(YamlMapping.read(file));
   }
 
+  /** Returns the text that precedes an error about an office's subscription in {@code file}. */
+  public static String locateSubscription(Path file, String officeName) throws IOException {
+    return YamlMapping.read(file)
+        .getMapping("offices", "'offices'")
+        .getMapping(officeName, "office '" + officeName + "'")
+        .formatLocation(SubsetConfigParser.SUBSCRIPTION_KEY);
+  }
+
   /** Returns the office {@code name}, or throws an error that lists the valid names. */
   public Office getOffice(String name) {
     Office office = topology.findOffice(name);
