@@ -1,7 +1,6 @@
 package org.rowship.cluster.bench;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,9 +20,6 @@ public final class FreightNetwork {
   private final List<Office> hubs = new ArrayList<>();
   private final List<Office> depots = new ArrayList<>();
   private final Office head = new Office(1, "head", Office.NONE, null, false);
-
-  /** The files that {@code cluster up} takes. */
-  public record InputFiles(Path config, Path schema, Path seed) {}
 
   /** Builds 1 + 6 + 33 offices out of 40, and 1 + 2 + 4 out of 7. */
   public FreightNetwork(ScenarioOptions options) {
@@ -46,7 +42,7 @@ public final class FreightNetwork {
   }
 
   /** Takes the host of each office, or none for a local cluster. */
-  public InputFiles writeFiles(Path directory, List<String> hosts) throws IOException {
+  public NetworkFiles writeFiles(Path directory, List<String> hosts) throws IOException {
     List<Office> offices = new ArrayList<>();
     for (Office office : getOffices()) {
       String address =
@@ -59,12 +55,8 @@ public final class FreightNetwork {
         options.workload().getTableNames().stream()
             .map(name -> new TableConfig(name, protectedNames.contains(name), null))
             .toList();
-    Path config = directory.resolve("network.yaml");
-    new NetworkConfig(new Topology(offices), tables).write(config);
-    return new InputFiles(
-        config,
-        Files.writeString(directory.resolve("schema.sql"), renderSchema()),
-        Files.writeString(directory.resolve("seed.sql"), renderSeed()));
+    return NetworkFiles.write(
+        directory, new NetworkConfig(new Topology(offices), tables), renderSchema(), renderSeed());
   }
 
   String renderSchema() {

@@ -23,7 +23,12 @@ import picocli.CommandLine.Option;
       "Times a depot's catch-up and the delay of live edits, on a local cluster or on separate hosts.",
       "Fails if copies differ, a saved edit is missing or the number of conflicts is wrong."
     },
-    subcommands = {NativeBenchCommand.class, MergeBenchCommand.class, WriteBenchCommand.class},
+    subcommands = {
+      NativeBenchCommand.class,
+      MergeBenchCommand.class,
+      WriteBenchCommand.class,
+      SubsetBenchCommand.class
+    },
     footer = "  rowship bench --offices 7 --rows 1000000 --delay-ms 10 --mbit-s 100 --json")
 public final class BenchCommand extends ScenarioCommand {
   @Option(

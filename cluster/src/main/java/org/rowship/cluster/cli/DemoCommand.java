@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
     name = "demo",
     description =
         "Runs a freight network on this machine: cuts off a depot, edits on both sides, heals and verifies.",
+    subcommands = SubsetDemoCommand.class,
     footer = "  rowship demo --offices 7 --keep")
 public final class DemoCommand extends ScenarioCommand {
   private static final String CONFLICT_QUERY =

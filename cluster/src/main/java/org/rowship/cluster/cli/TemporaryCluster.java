@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.cluster.ClusterOptions;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.bench.FreightNetwork;
+import org.rowship.cluster.bench.NetworkFiles;
 import org.rowship.cluster.bench.ScenarioOptions;
 import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ExitCleanup;
@@ -49,11 +50,28 @@ final class TemporaryCluster {
     void run(LocalCluster cluster) throws Exception;
   }
 
+  @FunctionalInterface
+  interface NetworkWriter {
+    NetworkFiles writeFiles(Path directory) throws IOException;
+  }
+
   void run(ScenarioOptions options, PrintStream log, Workload workload) throws Exception {
+    FreightNetwork network = new FreightNetwork(options);
+    run(
+        String.format(
+            Locale.ROOT, "%s with %,d shipments", network.describeOffices(), options.rowCount()),
+        clusterDirectory -> network.writeFiles(clusterDirectory, List.of()),
+        log,
+        workload);
+  }
+
+  void run(String description, NetworkWriter network, PrintStream log, Workload workload)
+      throws Exception {
     Path clusterDirectory = createDirectory();
     ExitCleanup cleanup = ExitCleanup.register(() -> deleteCluster(clusterDirectory));
     try {
-      workload.run(startCluster(clusterDirectory, options, log));
+      log.println("Starting " + description + " in " + clusterDirectory);
+      workload.run(startCluster(clusterDirectory, network, log));
     } finally {
       if (keep) {
         cleanup.cancel();
@@ -89,17 +107,10 @@ final class TemporaryCluster {
     return Files.createDirectories(directory);
   }
 
-  private LocalCluster startCluster(Path clusterDirectory, ScenarioOptions options, PrintStream log)
+  private LocalCluster startCluster(Path clusterDirectory, NetworkWriter network, PrintStream log)
       throws IOException {
-    FreightNetwork network = new FreightNetwork(options);
-    log.printf(
-        Locale.ROOT,
-        "Starting %s with %,d shipments in %s%n",
-        network.describeOffices(),
-        options.rowCount(),
-        clusterDirectory);
     long startNanos = System.nanoTime();
-    FreightNetwork.InputFiles files = network.writeFiles(clusterDirectory, List.of());
+    NetworkFiles files = network.writeFiles(clusterDirectory);
     ClusterOptions clusterOptions =
         servers.createOptions(files.config(), files.schema(), files.seed());
     LocalCluster cluster =

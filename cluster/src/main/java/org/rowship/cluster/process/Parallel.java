@@ -22,8 +22,13 @@ public final class Parallel {
 
   /** Waits for all actions, also after a failure, and then throws the first failure. */
   public static <T> void forEach(Collection<T> items, Action<T> action) throws IOException {
-    ExecutorService executor =
-        Executors.newFixedThreadPool(Math.max(8, 2 * Runtime.getRuntime().availableProcessors()));
+    forEach(items, Math.max(8, 2 * Runtime.getRuntime().availableProcessors()), action);
+  }
+
+  /** Like the other overload, with at most {@code threadCount} actions at once. */
+  public static <T> void forEach(Collection<T> items, int threadCount, Action<T> action)
+      throws IOException {
+    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     ConcurrentLinkedQueue<Exception> failures = new ConcurrentLinkedQueue<>();
     try {
       List<CompletableFuture<Void>> futures =

@@ -67,7 +67,8 @@ final class SubsetDisplayIT {
         .runCommand("office", "invite", "--config=" + file, "--output=" + file + ".invitations")
         .assertFailure("line 4: the subscription of office 'bad' has the value '20-29'");
     cluster
-        .runCommand("office", "invite", "bad", "--id=4", "--parent=head", "--subscription=20, 21 22")
+        .runCommand(
+            "office", "invite", "bad", "--id=4", "--parent=head", "--subscription=20, 21 22")
         .assertFailure("the value '21 22', which matches no row");
 
     assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.office")).isEqualTo(2);

@@ -140,7 +140,10 @@ final class DjangoSubsetIT {
         """);
     migrateModels(
         project,
-        MODELS.replace("Parcel", "Box").replace("parcel", "box").replace("max_length=8", "max_length=30")
+        MODELS
+                .replace("Parcel", "Box")
+                .replace("parcel", "box")
+                .replace("max_length=8", "max_length=30")
             + """
                 note = TextField(null=True)
                 tags = ManyToManyField(Tag)
@@ -161,10 +164,17 @@ final class DjangoSubsetIT {
 
     assertThat(
             cluster.queryStrings(
-                "head", "SELECT length(\"To Site\") FROM yard_label UNION ALL SELECT length(\"To Site\") FROM yard_scan_tags"))
+                "head",
+                "SELECT length(\"To Site\") FROM yard_label UNION ALL SELECT length(\"To Site\") FROM yard_scan_tags"))
         .containsExactly("23", "23");
     assertDepotHasItsRows(
-        List.of("yard_shipment", "yard_shipment_tags", "yard_box", "yard_scan", "yard_scan_tags", "yard_label"));
+        List.of(
+            "yard_shipment",
+            "yard_shipment_tags",
+            "yard_box",
+            "yard_scan",
+            "yard_scan_tags",
+            "yard_label"));
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryStrings(office, "SELECT kind FROM rowship.conflict")).isEmpty();
     }
@@ -173,7 +183,9 @@ final class DjangoSubsetIT {
 
   private static void assertDepotHasItsRows(List<String> names) throws Exception {
     List<TableConfig> tables =
-        names.stream().map(name -> new TableConfig(name, false, null, ScopeConfig.of(SCOPE))).toList();
+        names.stream()
+            .map(name -> new TableConfig(name, false, null, ScopeConfig.of(SCOPE)))
+            .toList();
     assertThat(TableDigests.computeDigests(cluster.getOffice("depot"), names))
         .isEqualTo(
             TableDigests.computeHeldDigests(
@@ -205,6 +217,8 @@ final class DjangoSubsetIT {
       throws IOException {
     String imports =
         "from django.db import IntegrityError\nfrom yard.models import *\noffice = '%s'\n";
-    project.runCommand(office, "shell", "--command", imports.formatted(office) + code).assertSuccess();
+    project
+        .runCommand(office, "shell", "--command", imports.formatted(office) + code)
+        .assertSuccess();
   }
 }

@@ -52,7 +52,9 @@ final class ScopeConversionIT {
     cluster.runCommand(command).assertSuccess();
     cluster.waitUntilConverged();
     assertThat(cluster.queryStrings("depot", LINES)).containsExactly("1 a 0", "2 a 1 0", "3 b 0");
-    assertThat(cluster.queryStrings("head", "SELECT kind FROM rowship.conflict WHERE state = 'open'")).isEmpty();
+    assertThat(
+            cluster.queryStrings("head", "SELECT kind FROM rowship.conflict WHERE state = 'open'"))
+        .isEmpty();
 
     cluster.execute(
         "depot",
@@ -68,14 +70,16 @@ final class ScopeConversionIT {
 
   /** The inserting role has no privilege on the referenced table. */
   private static void insertLineDuringReroute() throws Exception {
-    cluster.executeAsAdmin("depot", "CREATE ROLE scanner; GRANT INSERT ON \"Order line\" TO scanner");
+    cluster.executeAsAdmin(
+        "depot", "CREATE ROLE scanner; GRANT INSERT ON \"Order line\" TO scanner");
     try (Connection reroute = cluster.connect("depot")) {
       reroute.setAutoCommit(false);
       Sql.execute(reroute, "UPDATE \"Order\" SET \"Site's\" = 'd' WHERE id = 2");
       FutureTask<Boolean> insert =
           new FutureTask<>(
               () -> {
-                cluster.executeAsAdmin("depot", "SET ROLE scanner; INSERT INTO \"Order line\" VALUES (4, 2)");
+                cluster.executeAsAdmin(
+                    "depot", "SET ROLE scanner; INSERT INTO \"Order line\" VALUES (4, 2)");
                 return true;
               });
       new Thread(insert).start();
@@ -101,11 +105,17 @@ final class ScopeConversionIT {
         .assertSuccess();
     String[] command = {"table", "add", "trip", "leg", "claim", "--scope", " site", "--dry-run"};
 
-    CommandResult withNull = cluster.runCommand(command).assertFailure("obstacles: 4, with a fix: 0");
-    assertThat(withNull.stderr()).contains("site, which allows NULL", "make it NOT NULL", "the view public.trip_site groups by");
+    CommandResult withNull =
+        cluster.runCommand(command).assertFailure("obstacles: 4, with a fix: 0");
+    assertThat(withNull.stderr())
+        .contains(
+            "site, which allows NULL", "make it NOT NULL", "the view public.trip_site groups by");
     assertThat(withNull.stdout()).doesNotContain("ALTER");
 
-    cluster.applyMigration("ALTER TABLE trip ALTER site SET NOT NULL; CREATE OR REPLACE VIEW trip_site AS SELECT id, site FROM trip GROUP BY id, site").assertSuccess();
+    cluster
+        .applyMigration(
+            "ALTER TABLE trip ALTER site SET NOT NULL; CREATE OR REPLACE VIEW trip_site AS SELECT id, site FROM trip GROUP BY id, site")
+        .assertSuccess();
     assertThat(cluster.runCommand(command).assertFailure("obstacles: 3, with a fix: 2").stdout())
         .containsPattern("NOT FIXED: the scope of table public.claim .* NOT NULL foreign key");
   }

@@ -1,6 +1,5 @@
 package org.rowship.app.agent;
 
-import org.rowship.app.console.ScopeEndpoint;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.rowship.app.console.ConflictEndpoints;
 import org.rowship.app.console.ConsoleSite;
 import org.rowship.app.console.OverviewEndpoint;
+import org.rowship.app.console.ScopeEndpoint;
 import org.rowship.app.console.TokenEndpoints;
 import org.rowship.app.extension.Extension;
 import org.rowship.coordination.adoption.PendingPublications;

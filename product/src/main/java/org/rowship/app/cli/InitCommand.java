@@ -1,10 +1,9 @@
 package org.rowship.app.cli;
 
-import org.rowship.storage.catalog.SubscriptionChecks;
-import java.sql.Connection;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -15,6 +14,7 @@ import org.rowship.operations.server.ServerTuning.SettingChange;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.storage.catalog.IncompatibilityReport;
 import org.rowship.storage.catalog.IncompatibilityReport.SchemaIncompatibility;
+import org.rowship.storage.catalog.SubscriptionChecks;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,11 +1,9 @@
 package org.rowship.app.cli;
 
-import org.rowship.coordination.membership.OfficeTable;
-import org.rowship.storage.catalog.SubscriptionChecks;
-import java.sql.SQLException;
-import java.sql.Connection;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -17,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.enrolment.Invitation;
 import org.rowship.coordination.enrolment.InvitationRequest;
+import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
@@ -26,6 +25,7 @@ import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
 import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.task.Deadline;
+import org.rowship.storage.catalog.SubscriptionChecks;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -72,7 +72,8 @@ final class InviteCommand extends ReportCommand {
       paramLabel = "VALUE",
       split = ",",
       hidden = true,
-      description = "The scope values whose rows a new office holds. They never change. Default: all rows.")
+      description =
+          "The scope values whose rows a new office holds. They never change. Default: all rows.")
   private @Nullable List<String> subscriptionValues;
 
   @Option(
@@ -169,7 +170,8 @@ final class InviteCommand extends ReportCommand {
     Invitation invitation =
         requestInvitation(
             new AdminClient(office.open()),
-            new InvitationRequest(name, id, parentName, address, lifetime, parseSubscription(name)));
+            new InvitationRequest(
+                name, id, parentName, address, lifetime, parseSubscription(name)));
     String text = invitation.formatText();
     if (outputFile == null) {
       json.print(new Report(name, invitation.expiresAt(), text), () -> text);

@@ -65,7 +65,8 @@ final class OfficeListCommand extends ReportCommand {
                       new IllegalStateException(
                           "this office does not have its first copy yet; run the command at another office"));
       Report report =
-          new Report(topology.offices().stream().map(member -> Entry.of(member, topology)).toList());
+          new Report(
+              topology.offices().stream().map(member -> Entry.of(member, topology)).toList());
       json.print(report, report::formatText);
     }
     return 0;

@@ -2,9 +2,9 @@ package org.rowship.app.console;
 
 import java.util.List;
 import org.rowship.platform.admin.AdminServer;
-import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Database;
+import org.rowship.platform.routing.Endpoint;
 import org.rowship.storage.catalog.TableEntry;
 
 /** The tables to which a subscription applies. */

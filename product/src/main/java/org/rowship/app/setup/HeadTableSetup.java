@@ -1,6 +1,5 @@
 package org.rowship.app.setup;
 
-import org.rowship.storage.catalog.SubscriptionChecks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.IncompatibilityFinder;
+import org.rowship.storage.catalog.SubscriptionChecks;
 import org.rowship.storage.catalog.TokenResumption;
 import org.rowship.storage.log.VersionVectorStore;
 

@@ -50,7 +50,8 @@ public final class ScopeChecks {
   /** {@code isConvertible} is set if a {@link ScopeConversion} of the table removes it. */
   private record Obstacle(String tableName, String predicate, boolean isConvertible) {}
 
-  private record ScopeColumn(String declaredType, String baseType, boolean isInKey, boolean isRequired) {}
+  private record ScopeColumn(
+      String declaredType, String baseType, boolean isInKey, boolean isRequired) {}
 
   private ScopeChecks(Connection connection) {
     this.connection = connection;
@@ -106,7 +107,10 @@ public final class ScopeChecks {
       checkTable(table);
     }
     Set<String> inconvertibleNames =
-        obstacles.stream().filter(obstacle -> !obstacle.isConvertible()).map(Obstacle::tableName).collect(Collectors.toSet());
+        obstacles.stream()
+            .filter(obstacle -> !obstacle.isConvertible())
+            .map(Obstacle::tableName)
+            .collect(Collectors.toSet());
     Set<String> invalidNames =
         obstacles.stream().map(Obstacle::tableName).collect(Collectors.toSet());
     List<ForeignKeyColumns> foreignKeys = ForeignKeyColumns.readAll(connection);
@@ -174,7 +178,8 @@ public final class ScopeChecks {
           "has %d columns; name at most %d".formatted(columnNames.size(), Scope.MAX_COLUMN_COUNT));
     }
     for (String dependent :
-        Sql.queryStrings(connection, KEY_DEPENDENTS, tableName, columnNames.toArray(String[]::new))) {
+        Sql.queryStrings(
+            connection, KEY_DEPENDENTS, tableName, columnNames.toArray(String[]::new))) {
       addObstacle(
           tableName,
           false,
@@ -208,7 +213,9 @@ public final class ScopeChecks {
         Sql.queryFirst(
                 connection,
                 COLUMN,
-                row -> new ScopeColumn(row.getString(1), row.getString(2), row.getBoolean(3), row.getBoolean(4)),
+                row ->
+                    new ScopeColumn(
+                        row.getString(1), row.getString(2), row.getBoolean(3), row.getBoolean(4)),
                 tableName,
                 name)
             .orElse(null);

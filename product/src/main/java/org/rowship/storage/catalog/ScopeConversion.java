@@ -122,7 +122,8 @@ final class ScopeConversion {
       String parentName = source.get().parent();
       types = requireNonNull(typesByTableName.get(parentName));
       statements.add(
-          new ScopeCopy(source.get(), scope, getScope(parentName), !alterableNames.contains(parentName))
+          new ScopeCopy(
+                  source.get(), scope, getScope(parentName), !alterableNames.contains(parentName))
               .createScript(connection, types));
     } else if (types.size() < scope.size()
         || !unpaired.isEmpty()

@@ -13,7 +13,11 @@ import org.rowship.platform.database.Sql;
  *
  * @param scope the names of the child table's new columns
  */
-record ScopeCopy(ForeignKeyColumns key, List<String> scope, List<String> parentScope, boolean isParentReplicated) {
+record ScopeCopy(
+    ForeignKeyColumns key,
+    List<String> scope,
+    List<String> parentScope,
+    boolean isParentReplicated) {
   private static final String SCRIPT =
       """
       ALTER TABLE %1$s %2$s;
@@ -27,8 +31,9 @@ record ScopeCopy(ForeignKeyColumns key, List<String> scope, List<String> parentS
 
   /**
    * It takes the names from the foreign key, because the application's migrations do not know this
-   * function, and may rename either table or a column; journal/subset-conversion.md has the cost. Like that key's check, it runs as the owner,
-   * and its lock waits for a change of the referenced row's scope.
+   * function, and may rename either table or a column; journal/subset-conversion.md has the cost.
+   * Like that key's check, it runs as the owner, and its lock waits for a change of the referenced
+   * row's scope.
    */
   private static final String FUNCTION_BODY =
       """
@@ -90,7 +95,10 @@ record ScopeCopy(ForeignKeyColumns key, List<String> scope, List<String> parentS
         quoteBody(body),
         joinColumns("OLD.", key.childColumns()),
         joinColumns("NEW.", key.childColumns()),
-        Sql.queryString(connection, "SELECT relowner::regrole::text FROM pg_class WHERE oid = ?::regclass", key.child()));
+        Sql.queryString(
+            connection,
+            "SELECT relowner::regrole::text FROM pg_class WHERE oid = ?::regclass",
+            key.child()));
   }
 
   private String createUpdate(Connection connection) throws SQLException {

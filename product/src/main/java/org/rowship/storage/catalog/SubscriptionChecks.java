@@ -31,7 +31,8 @@ public final class SubscriptionChecks {
   }
 
   public static SubscriptionChecks ofReplicatedTables(Connection connection) throws SQLException {
-    return new SubscriptionChecks(connection, TableEntry.filterUserTables(TableEntry.readAll(connection)));
+    return new SubscriptionChecks(
+        connection, TableEntry.filterUserTables(TableEntry.readAll(connection)));
   }
 
   /** Returns the values of {@code values} that match no scope column's type. */
