@@ -1,5 +1,13 @@
 package org.rowship.platform.routing;
 
+import org.rowship.platform.routing.ReceivedCalls.Action;
+import org.rowship.platform.routing.ReceivedCalls.Key;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import com.google.common.primitives.Longs;
+import com.google.common.primitives.Bytes;
+import com.google.common.math.IntMath;
+import com.google.common.base.Ticker;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
@@ -23,25 +31,54 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Calls an {@link Endpoint} at any office. A request is sent once, so a caller that retries after a
- * timeout needs an idempotent handler. A message holds up to 8 MiB of JSON and 4 MiB compressed.
+ * Calls an {@link Endpoint} at any office. A call runs its handler at most once, so a caller that
+ * retries after a timeout needs an idempotent handler. A message holds up to 8 MiB of JSON and 4 MiB
+ * compressed.
+ *
+ * <p>An office returns from its fallback at any time, which drops the messages on that link although
+ * nothing has failed. So the open calls are repeated after each change of the route.
  */
 public final class Rpc {
   private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
   private static final String REQUEST_TOPIC = "rpc1.request";
   private static final String RESPONSE_TOPIC = "rpc1.response";
+
+  /** A request that follows its call's age in milliseconds, as 64 bits. */
+  private static final String REPETITION_TOPIC = "rpc1.repetition";
+
+  private static final Duration REPETITION_INTERVAL = Duration.ofMillis(500);
+
+  /** For this long after a change, other offices can still use the former route. */
+  private static final Duration ROUTE_CHANGE_DURATION = Duration.ofSeconds(10);
+
   private static final int MAX_RUNNING_HANDLERS = 256;
   private static final int MAX_ERROR_LENGTH = 4000;
 
   private final Router router;
   private final ExecutorService executor = ThreadPools.createBounded("rpc", MAX_RUNNING_HANDLERS);
   private final Map<String, Handler<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
-  private final Map<CallKey, CompletableFuture<RpcMessage>> calls = new ConcurrentHashMap<>();
+  private final Map<Key, Call> calls = new ConcurrentHashMap<>();
+  private final ReceivedCalls receivedCalls;
+  private final Ticker ticker;
+  private Map<Integer, Integer> detours = Map.of();
+  private @Nullable Long routeChangeNanos;
 
   /** Starts at random, so that a response to an earlier process matches no call. */
   private final AtomicLong nextCallId = new AtomicLong(ThreadLocalRandom.current().nextLong());
 
-  private record CallKey(int officeId, long callId) {}
+  private static final class Call {
+    final byte[] request;
+    final long startNanos;
+    final CompletableFuture<RpcMessage> response = new CompletableFuture<>();
+
+    /** The intervals since the route last changed. Each power of two from 2 repeats the call. */
+    int intervalCount;
+
+    Call(byte[] request, long startNanos) {
+      this.request = request;
+      this.startNanos = startNanos;
+    }
+  }
 
   /** Runs in its own thread and may block. An exception fails the call, not the agent. */
   @FunctionalInterface
@@ -51,9 +88,24 @@ public final class Rpc {
 
   /** Closing {@code tasks} interrupts the running handlers and fails the open calls. */
   public Rpc(Router router, TaskGroup tasks) {
+    this(router, tasks, Ticker.systemTicker());
+    tasks.startPeriodic("rpc-repetition", REPETITION_INTERVAL, this::repeatCalls);
+  }
+
+  /** The caller runs {@link #repeatCalls}. */
+  Rpc(Router router, TaskGroup tasks, Ticker ticker) {
     this.router = router;
+    this.ticker = ticker;
+    receivedCalls = new ReceivedCalls(ticker);
     tasks.<AutoCloseable>register(this::close);
-    router.subscribe(REQUEST_TOPIC, this::onRequest);
+    router.subscribe(REQUEST_TOPIC, (senderId, body) -> onRequest(senderId, body, null));
+    router.subscribe(
+        REPETITION_TOPIC,
+        (senderId, body) ->
+            onRequest(
+                senderId,
+                Arrays.copyOfRange(body, Long.BYTES, body.length),
+                Duration.ofMillis(Longs.fromByteArray(body))));
     router.subscribe(RESPONSE_TOPIC, this::onResponse);
   }
 
@@ -83,13 +135,13 @@ public final class Rpc {
   /** The future fails with {@link RpcException}. Its callbacks must not block. */
   public <Q, R> CompletableFuture<R> callAsync(
       int officeId, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
-    CallKey key = new CallKey(officeId, nextCallId.getAndIncrement());
+    Key key = new Key(officeId, nextCallId.getAndIncrement());
     byte[] body = RpcMessage.encode(key.callId(), endpoint.name(), Json.encode(request));
-    CompletableFuture<RpcMessage> response = new CompletableFuture<>();
-    calls.put(key, response);
+    Call call = new Call(body, ticker.read());
+    calls.put(key, call);
     router.send(officeId, REQUEST_TOPIC, body);
     String prefix = endpoint.name() + " at office " + officeId + ": ";
-    return response
+    return call.response
         .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
         .whenComplete((message, failure) -> calls.remove(key))
         .thenApply(message -> decodeResponse(message, endpoint))
@@ -103,6 +155,28 @@ public final class Rpc {
             });
   }
 
+  /** One thread calls it once in each {@link #REPETITION_INTERVAL}. */
+  void repeatCalls() {
+    long nowNanos = ticker.read();
+    Map<Integer, Integer> currentDetours = router.getDetours();
+    if (!currentDetours.equals(detours)) {
+      detours = currentDetours;
+      routeChangeNanos = nowNanos;
+      calls.values().forEach(call -> call.intervalCount = Math.min(1, call.intervalCount));
+    }
+    for (Map.Entry<Key, Call> entry : calls.entrySet()) {
+      Call call = entry.getValue();
+      if (routeChangeNanos != null
+          && call.startNanos - routeChangeNanos < ROUTE_CHANGE_DURATION.toNanos()
+          && call.request.length + Long.BYTES <= Router.MAX_BODY_BYTES
+          && ++call.intervalCount > 1
+          && IntMath.isPowerOfTwo(call.intervalCount)) {
+        byte[] age = Longs.toByteArray(TimeUnit.NANOSECONDS.toMillis(nowNanos - call.startNanos));
+        router.send(entry.getKey().officeId(), REPETITION_TOPIC, Bytes.concat(age, call.request));
+      }
+    }
+  }
+
   private static <R> R decodeResponse(RpcMessage message, Endpoint<?, R> endpoint) {
     if (!message.text().isEmpty()) {
       throw new IllegalStateException(message.text());
@@ -110,16 +184,27 @@ public final class Rpc {
     return Json.decode(message.decompressJson(), endpoint.responseType());
   }
 
-  private void onRequest(int senderId, byte[] body) {
+  private void onRequest(int senderId, byte[] body, @Nullable Duration age) {
     try {
       RpcMessage request = RpcMessage.decode(body);
-      try {
-        executor.execute(() -> handleRequest(senderId, request));
-      } catch (RejectedExecutionException e) {
-        sendError(senderId, request, "the agent is stopping or has no free handler thread");
+      Key key = new Key(senderId, request.callId());
+      Action action = receivedCalls.admitRequest(key, age);
+      byte[] response = action == Action.RESPOND ? receivedCalls.findResponse(key) : null;
+      if (response != null) {
+        router.send(senderId, RESPONSE_TOPIC, response);
+      } else if (action == Action.RUN) {
+        startHandler(senderId, request);
       }
     } catch (IOException e) {
       LOG.warn("dropped a malformed request from office {}: {}", senderId, e.toString());
+    }
+  }
+
+  private void startHandler(int senderId, RpcMessage request) {
+    try {
+      executor.execute(() -> handleRequest(senderId, request));
+    } catch (RejectedExecutionException e) {
+      sendError(senderId, request, "the agent is stopping or has no free handler thread");
     }
   }
 
@@ -131,7 +216,7 @@ public final class Rpc {
     }
     try {
       byte[] json = handler.handle(senderId, request.decompressJson());
-      router.send(senderId, RESPONSE_TOPIC, RpcMessage.encode(request.callId(), "", json));
+      sendResponse(senderId, request, "", json);
     } catch (Exception e) {
       LOG.debug("{} from office {} failed", request.text(), senderId, e);
       sendError(
@@ -141,15 +226,21 @@ public final class Rpc {
 
   private void sendError(int officeId, RpcMessage request, String error) {
     String text = Ascii.truncate(error, MAX_ERROR_LENGTH, "...");
-    router.send(officeId, RESPONSE_TOPIC, RpcMessage.encode(request.callId(), text, new byte[0]));
+    sendResponse(officeId, request, text, new byte[0]);
+  }
+
+  private void sendResponse(int officeId, RpcMessage request, String error, byte[] json) {
+    byte[] body = RpcMessage.encode(request.callId(), error, json);
+    receivedCalls.recordResponse(new Key(officeId, request.callId()), body);
+    router.send(officeId, RESPONSE_TOPIC, body);
   }
 
   private void onResponse(int senderId, byte[] body) {
     try {
       RpcMessage response = RpcMessage.decode(body);
-      CompletableFuture<RpcMessage> call = calls.get(new CallKey(senderId, response.callId()));
+      Call call = calls.get(new Key(senderId, response.callId()));
       if (call != null) {
-        call.complete(response);
+        call.response.complete(response);
       }
     } catch (IOException e) {
       LOG.warn("dropped a malformed response from office {}: {}", senderId, e.toString());
@@ -159,6 +250,6 @@ public final class Rpc {
   private void close() {
     executor.shutdownNow();
     IOException failure = new IOException("the calling agent's session has ended");
-    calls.values().forEach(call -> call.completeExceptionally(failure));
+    calls.values().forEach(call -> call.response.completeExceptionally(failure));
   }
 }
