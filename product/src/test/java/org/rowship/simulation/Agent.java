@@ -241,7 +241,7 @@ final class Agent implements OfficeProgress {
 
   /** Stands in for route selection, with any candidate at any time. */
   void selectRandomUplink() {
-    if (hasRows() && getParentId() != Office.NONE) {
+    if (getParentId() != Office.NONE) {
       fallbackId = environment.pickItem(topology.getCandidateIds(getOfficeId()));
     }
   }

@@ -128,6 +128,21 @@ class FailoverIT {
   }
 
   @Test
+  void emptyHubGetsItsRowsFromAFallbackWhileTheHeadOfficeIsKilled() throws Exception {
+    clients.getLock("hub-2").lock();
+    try {
+      cluster.runCommand("wait").assertSuccess();
+      cluster.deleteDisk("hub-2");
+      cluster.kill("head", ProcessKind.AGENT);
+      cluster.start("hub-2", ProcessKind.BOTH);
+    } finally {
+      clients.getLock("hub-2").unlock();
+    }
+    cluster.waitUntilFirstCopyCleanedUp("hub-2");
+    exchangeEdits("depot-2", "hub-2");
+  }
+
+  @Test
   void depotLeavesAHubWhoseDatabaseIsPaused() throws Exception {
     int logLength = cluster.readAgentLog("hub-1").length();
     cluster.pause("hub-1", ProcessKind.DATABASE);

@@ -37,6 +37,7 @@ public final class RouteSelector {
   private int uplinkId = Office.NONE;
   private long changeCount;
   private Map<Integer, Offer> usableOffers = Map.of();
+  private boolean hasRows;
   private boolean isServing;
   private @Nullable Target target;
   private Duration targetTime = Duration.ZERO;
@@ -55,7 +56,8 @@ public final class RouteSelector {
    */
   public void selectUplink(
       Topology topology, OfficeState state, Map<Integer, Offer> offers, Duration now) {
-    updateCandidates(topology, state);
+    updateCandidates(topology);
+    hasRows = state.hasRows();
     isServing = state.hasRows() && state.isDatabaseResponsive();
     usableOffers =
         Map.copyOf(
@@ -116,10 +118,9 @@ public final class RouteSelector {
         candidates);
   }
 
-  /** An office takes its first copy from its parent, and follows a move at once. */
-  private void updateCandidates(Topology topology, OfficeState state) {
-    List<Integer> allIds = topology.getCandidateIds(officeId);
-    candidateIds = state.hasRows() ? allIds : allIds.stream().limit(1).toList();
+  /** An office follows a move at once. */
+  private void updateCandidates(Topology topology) {
+    candidateIds = topology.getCandidateIds(officeId);
     if (topology.getParentId(officeId) != parentId || !candidateIds.contains(uplinkId)) {
       parentId = topology.getParentId(officeId);
       uplinkId = parentId;
@@ -139,7 +140,10 @@ public final class RouteSelector {
   }
 
   private int findBestCandidate(Topology topology, Map<Integer, Offer> offers) {
-    if (usableOffers.isEmpty()) {
+    if (!hasRows && uplinkId == parentId && offers.containsKey(parentId)) {
+      // Offices that start together would otherwise all copy from the first hub that has rows.
+      return parentId;
+    } else if (usableOffers.isEmpty()) {
       // A parent without rows needs its children's, and a fallback may need this office as its
       // uplink. A fallback that is only reconnecting keeps its turn.
       return offers.containsKey(parentId) || offers.containsKey(uplinkId) ? parentId : uplinkId;
@@ -166,6 +170,9 @@ public final class RouteSelector {
       delay = delays.failback().multipliedBy(damping.getFactor());
     } else if (hasUsableUplink()) {
       delay = delays.getRootDelay();
+    } else if (!hasRows && bestId != parentId) {
+      // A switch starts the first copy again.
+      delay = delays.failback();
     } else {
       delay = bestId == parentId && !usableOffers.isEmpty() ? Duration.ZERO : delays.failover();
     }

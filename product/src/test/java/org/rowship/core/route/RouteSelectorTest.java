@@ -88,12 +88,13 @@ class RouteSelectorTest {
   }
 
   @Test
-  void officeWithoutRowsUsesOnlyItsParent() {
+  void officeWithoutRowsLeavesOnlyAParentThatIsDownForLong() {
     hasRows = false;
-    offers.remove(PARENT_ID);
+    offers.put(PARENT_ID, new Offer(List.of(), VersionVector.EMPTY));
     runFor(Duration.ofMinutes(1));
-    assertThat(selector.getCandidateIds()).containsExactly(PARENT_ID);
     assertThat(selector.getUplinkId()).isEqualTo(PARENT_ID);
+    offers.remove(PARENT_ID);
+    assertThat(measureSwitch(FALLBACK_ID)).isEqualTo(RouteDelays.DEFAULT.failback());
     assertThat(selector.getPath()).isEmpty();
   }
 
