@@ -267,11 +267,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    if (isClosed) {
-      return;
-    }
     byte type = frame.isReadable() ? frame.readByte() : 0;
-    if (Frames.isClose(type)) {
+    if (isClosed) {
+      if (Frames.isClose(type)) {
+        closeChannel();
+      }
+    } else if (Frames.isClose(type)) {
       CloseReason reason = Frames.decodeClose(type, frame);
       registry.recordPeerRefusal(this, reason);
       finishClose(reason.withText(CLOSED_BY_PEER + reason.text()));
@@ -346,18 +347,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     closeNow(CloseReason.ofText(text));
   }
 
-  /** Notifies the listener at once. The socket stays open until the reason is written. */
+  /**
+   * Notifies the listener at once. The peer closes the socket once it has read the reason. Until then
+   * it can still write, and a closed socket would answer with a reset that discards the reason.
+   */
   void closeNow(CloseReason reason) {
     if (isClosed) {
       return;
     }
     if (isAuthenticated && channel.isActive()) {
       flushFrames();
-      var unusedWrite =
-          channel
-              .writeAndFlush(
-                  Frames.encodeClose(reason.withPromotions(registry.getPromotions()), hasFormat4))
-              .addListener(ChannelFutureListener.CLOSE);
+      writeFrame(Frames.encodeClose(reason.withPromotions(registry.getPromotions()), hasFormat4));
       var unusedTimeout =
           channel
               .eventLoop()

@@ -1,5 +1,6 @@
 package org.rowship.platform.link;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,6 +71,22 @@ class LinkManagerTest {
     assertThat(takeEvent(hub.closeReasons)).isEqualTo("closed by the peer: poison frame");
     takeEvent(hub.links).close("line 1\nline 2");
     assertThat(takeEvent(head.closeReasons)).isEqualTo("closed by the peer: line 1 line 2");
+  }
+
+  @Test
+  void closeReasonReachesAPeerThatKeepsSending() throws Exception {
+    TestOffice head = network.startOffice(1);
+    TestOffice hub = network.startOffice(2);
+    for (int count = 0; count < 10; count++) {
+      Link down = takeEvent(head.links);
+      takeEvent(hub.links).close("enough");
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+      while (head.closeReasons.isEmpty() && System.nanoTime() < deadlineNanos) {
+        down.send(new byte[100]);
+        LockSupport.parkNanos(1000);
+      }
+      assertThat(takeEvent(head.closeReasons)).isEqualTo("closed by the peer: enough");
+    }
   }
 
   @Test
