@@ -16,7 +16,6 @@ import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.NetworkConfig;
-import org.rowship.platform.config.UnreleasedFeature;
 
 /** Reads the current tree and fallbacks from the offices' directories, also of stopped offices. */
 final class TopologyFiles {
@@ -25,9 +24,7 @@ final class TopologyFiles {
   TopologyFiles(Path networkFile) throws IOException {
     Topology file = NetworkConfig.read(networkFile).topology();
     configured =
-        UnreleasedFeature.FAILOVER.isEnabled()
-            ? file.withFallbacks(file.fallbacks().addRows(FallbackRules.findDefaultChanges(file)))
-            : file;
+        file.withFallbacks(file.fallbacks().addRows(FallbackRules.findDefaultChanges(file)));
   }
 
   Topology readTopology(ProxyConfig config) {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.core.topology.Topology;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -22,14 +21,13 @@ class FallbackMembershipIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-              TestCluster.CHAIN
-                  + """
+          TestCluster.CHAIN
+              + """
                   hub-2: {id: 4, parent: head, fallbacks: []}
                   hub-3: {id: 5, parent: head}
                   """,
-              "item: {}",
-              "CREATE TABLE item (id int PRIMARY KEY)")
-          .withUnreleasedFeatures(UnreleasedFeature.FAILOVER);
+          "item: {}",
+          "CREATE TABLE item (id int PRIMARY KEY)");
 
   private static void waitUntilFallbacks(String office, String... expectedNames) {
     Waits.waitUntilAsserted(

@@ -22,7 +22,7 @@ record PromotionNetwork(TestCluster cluster) {
             "item: {}\nrate: {token: true}",
             "CREATE TABLE item (name text PRIMARY KEY); CREATE TABLE rate (id int PRIMARY KEY, price int NOT NULL)")
         .withSeed("INSERT INTO rate SELECT id, 0 FROM generate_series(1, 10) id")
-        .withUnreleasedFeatures(UnreleasedFeature.PROMOTION, UnreleasedFeature.FAILOVER);
+        .withUnreleasedFeatures(UnreleasedFeature.PROMOTION);
   }
 
   CommandResult promote(String office, String... options) throws IOException {

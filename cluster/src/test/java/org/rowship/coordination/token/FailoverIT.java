@@ -19,7 +19,6 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Parallel;
 import org.rowship.cluster.proxy.LinkConditions.Direction;
 import org.rowship.coordination.token.CounterClients.Increment;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -63,8 +62,7 @@ class FailoverIT {
               INSERT INTO spare VALUES (1);
               INSERT INTO note VALUES (1);
               """
-                  .formatted(COUNTER_COUNT))
-          .withUnreleasedFeatures(UnreleasedFeature.FAILOVER);
+                  .formatted(COUNTER_COUNT));
 
   private CounterClients clients;
 

@@ -26,7 +26,6 @@ import org.rowship.core.topology.Topology;
 import org.rowship.core.topology.TreeConfirmation.State;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.pki.OfficeCredentials;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.Marks;
@@ -123,7 +122,7 @@ final class MembershipKeeper {
     if (ownRow.id() != 0) {
       savedFallbackRow = ownRow;
       files.writeFallbackRow(ownRow);
-    } else if (!applied.hasRows() && UnreleasedFeature.FAILOVER.isEnabled()) {
+    } else if (!applied.hasRows()) {
       fallbacks = fallbacks.addSavedRow(configuredFallbackRow.get());
     }
     state.setFallbacks(fallbacks);

@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.MembershipEditor;
 import org.rowship.coordination.membership.MembershipEditor.FallbackChange;
-import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +16,6 @@ import picocli.CommandLine.Parameters;
 /** {@code rowship office fallback}. */
 @Command(
     name = "fallback",
-    hidden = true, // Until UnreleasedFeature.FAILOVER is deleted.
     description = {
       "Sets the offices that an office uses while its parent is down. Run it at the head office.",
       "'rowship status' shows the current ones."
@@ -62,9 +60,6 @@ final class FallbackCommand extends ReportCommand {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    if (!UnreleasedFeature.FAILOVER.isEnabled()) {
-      throw new IllegalArgumentException("this release has no failover");
-    }
     try (Connection connection = office.connect()) {
       FallbackChange result =
           change.apply(new MembershipEditor(connection, dryRun.isEnabled()), officeName);

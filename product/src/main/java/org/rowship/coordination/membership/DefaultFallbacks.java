@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Topology;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.progress.OfficeProgress;
@@ -27,8 +26,7 @@ public final class DefaultFallbacks {
   /** Runs no query unless this is the head office and a default is missing. */
   public void storeMissingRows() throws SQLException {
     Topology topology = office.getTopology();
-    if (!UnreleasedFeature.FAILOVER.isEnabled()
-        || topology.getHead().id() != office.getOfficeId()
+    if (topology.getHead().id() != office.getOfficeId()
         || !office.hasRows()
         || topology.equals(completeTopology)) {
       return;

@@ -7,7 +7,6 @@ import org.rowship.core.topology.FallbackRow;
 import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.Topology;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.Sql;
 
 /** Reads and appends to {@code rowship.office_fallback}. Only the head office appends. */
@@ -50,13 +49,11 @@ public final class FallbackTable {
   /** Stores the configured and the default fallbacks of a new network. */
   public static void storeInitialRows(Connection connection, Topology configured)
       throws SQLException {
-    if (UnreleasedFeature.FAILOVER.isEnabled()) {
-      for (FallbackRow row : configured.fallbacks().getRows()) {
-        FallbackRules.checkAddresses(configured, row);
-      }
-      insertRows(connection, configured.fallbacks().getRows());
-      insertRows(connection, FallbackRules.findDefaultChanges(configured));
+    for (FallbackRow row : configured.fallbacks().getRows()) {
+      FallbackRules.checkAddresses(configured, row);
     }
+    insertRows(connection, configured.fallbacks().getRows());
+    insertRows(connection, FallbackRules.findDefaultChanges(configured));
   }
 
   /**
@@ -64,7 +61,7 @@ public final class FallbackTable {
    * must hold the lock of a {@link MembershipEditor}.
    */
   public static void storeDefaults(Connection connection) throws SQLException {
-    if (UnreleasedFeature.FAILOVER.isEnabled() && readOutdatedOffices(connection).isEmpty()) {
+    if (readOutdatedOffices(connection).isEmpty()) {
       insertRows(
           connection,
           FallbackRules.findDefaultChanges(OfficeTable.readTopology(connection).orElseThrow()));

@@ -19,7 +19,7 @@ final class FallbackEntries {
   private FallbackEntries() {}
 
   static List<String> getKeys() {
-    return UnreleasedFeature.FAILOVER.isEnabled() ? List.of(FALLBACKS_KEY, STANDBY_KEY) : List.of();
+    return List.of(FALLBACKS_KEY, STANDBY_KEY);
   }
 
   /** Returns a row for each office that has one of the keys. */

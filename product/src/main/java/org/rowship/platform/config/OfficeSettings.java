@@ -1,6 +1,5 @@
 package org.rowship.platform.config;
 
-import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
@@ -81,8 +80,8 @@ public record OfficeSettings(
       throw root.createValueError(
           "format", "at most " + FormatVersion.CURRENT + " for Rowship " + FormatVersion.RELEASE);
     }
-    List<String> keys =
-        Lists.newArrayList(
+    root.checkKeys(
+        List.of(
             "format",
             "name",
             "id",
@@ -91,11 +90,9 @@ public record OfficeSettings(
             "admin_listen",
             "socks_proxy",
             "bandwidth_mbit_s",
-            "cluster_directory");
-    if (UnreleasedFeature.FAILOVER.isEnabled()) {
-      keys.addAll(List.of("failover_delay", "failback_delay"));
-    }
-    root.checkKeys(keys);
+            "cluster_directory",
+            "failover_delay",
+            "failback_delay"));
     root.checkDatabaseUrl("database");
     HostAndPort adminListen =
         Objects.requireNonNullElse(

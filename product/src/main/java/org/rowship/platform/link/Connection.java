@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
@@ -348,8 +347,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   }
 
   /**
-   * Notifies the listener at once. The peer closes the socket once it has read the reason. Until then
-   * it can still write, and a closed socket would answer with a reset that discards the reason.
+   * Notifies the listener at once. The peer closes the socket once it has read the reason. Until
+   * then it can still write, and a closed socket would answer with a reset that discards the
+   * reason.
    */
   void closeNow(CloseReason reason) {
     if (isClosed) {

@@ -19,10 +19,10 @@ final class ReceivedCalls {
   /** A repetition's stated age omits its own time in transit. */
   private static final Duration MAX_TRANSIT_TIME = Duration.ofSeconds(5);
 
-  record Key(int officeId, long callId) {}
+  record CallKey(int officeId, long callId) {}
 
   /** What to do with a request. */
-  enum Action {
+  enum Admission {
     RUN,
     /** Its handler is running, and will respond. */
     IGNORE,
@@ -32,9 +32,9 @@ final class ReceivedCalls {
 
   private final Ticker ticker;
   private final long startNanos;
-  private final Set<Key> runningKeys = new HashSet<>();
-  private final Cache<Key, Boolean> completedKeys;
-  private final Cache<Key, byte[]> responses;
+  private final Set<CallKey> runningKeys = new HashSet<>();
+  private final Cache<CallKey, Boolean> completedKeys;
+  private final Cache<CallKey, byte[]> responses;
 
   ReceivedCalls(Ticker ticker) {
     this.ticker = ticker;
@@ -46,31 +46,31 @@ final class ReceivedCalls {
             .expireAfterWrite(RESPONSE_RETENTION)
             .concurrencyLevel(1)
             .maximumWeight(Router.MAX_BODY_BYTES)
-            .<Key, byte[]>weigher((key, body) -> body.length)
+            .<CallKey, byte[]>weigher((key, body) -> body.length)
             .build();
   }
 
   /** {@code age} is the time since the first request, or null if this is the first. */
-  synchronized Action admitRequest(Key key, @Nullable Duration age) {
+  synchronized Admission admitRequest(CallKey key, @Nullable Duration age) {
     if (runningKeys.contains(key)) {
-      return Action.IGNORE;
+      return Admission.IGNORE;
     }
     long knownNanos = Math.min(ID_RETENTION.toNanos(), ticker.read() - startNanos);
     if (completedKeys.getIfPresent(key) != null
         || (age != null && age.plus(MAX_TRANSIT_TIME).toNanos() > knownNanos)) {
-      return Action.RESPOND;
+      return Admission.RESPOND;
     }
     runningKeys.add(key);
-    return Action.RUN;
+    return Admission.RUN;
   }
 
-  synchronized void recordResponse(Key key, byte[] body) {
+  synchronized void recordResponse(CallKey key, byte[] body) {
     runningKeys.remove(key);
     completedKeys.put(key, true);
     responses.put(key, body);
   }
 
-  byte @Nullable [] findResponse(Key key) {
+  byte @Nullable [] findResponse(CallKey key) {
     return responses.getIfPresent(key);
   }
 }

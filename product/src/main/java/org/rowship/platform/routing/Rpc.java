@@ -1,19 +1,16 @@
 package org.rowship.platform.routing;
 
-import org.rowship.platform.routing.ReceivedCalls.Action;
-import org.rowship.platform.routing.ReceivedCalls.Key;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import com.google.common.primitives.Longs;
-import com.google.common.primitives.Bytes;
-import com.google.common.math.IntMath;
-import com.google.common.base.Ticker;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.base.Ticker;
+import com.google.common.math.IntMath;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +21,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
+import org.rowship.platform.routing.ReceivedCalls.Admission;
+import org.rowship.platform.routing.ReceivedCalls.CallKey;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.platform.task.ThreadPools;
 import org.slf4j.Logger;
@@ -32,11 +32,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Calls an {@link Endpoint} at any office. A call runs its handler at most once, so a caller that
- * retries after a timeout needs an idempotent handler. A message holds up to 8 MiB of JSON and 4 MiB
- * compressed.
+ * retries after a timeout needs an idempotent handler. A message holds up to 8 MiB of JSON and 4
+ * MiB compressed.
  *
- * <p>An office returns from its fallback at any time, which drops the messages on that link although
- * nothing has failed. So the open calls are repeated after each change of the route.
+ * <p>An office returns from its fallback at any time, which drops the messages on that link
+ * although nothing has failed. So the open calls are repeated after each change of the route.
  */
 public final class Rpc {
   private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
@@ -57,7 +57,7 @@ public final class Rpc {
   private final Router router;
   private final ExecutorService executor = ThreadPools.createBounded("rpc", MAX_RUNNING_HANDLERS);
   private final Map<String, Handler<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
-  private final Map<Key, Call> calls = new ConcurrentHashMap<>();
+  private final Map<CallKey, Call> calls = new ConcurrentHashMap<>();
   private final ReceivedCalls receivedCalls;
   private final Ticker ticker;
   private Map<Integer, Integer> detours = Map.of();
@@ -135,7 +135,7 @@ public final class Rpc {
   /** The future fails with {@link RpcException}. Its callbacks must not block. */
   public <Q, R> CompletableFuture<R> callAsync(
       int officeId, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
-    Key key = new Key(officeId, nextCallId.getAndIncrement());
+    CallKey key = new CallKey(officeId, nextCallId.getAndIncrement());
     byte[] body = RpcMessage.encode(key.callId(), endpoint.name(), Json.encode(request));
     Call call = new Call(body, ticker.read());
     calls.put(key, call);
@@ -164,7 +164,7 @@ public final class Rpc {
       routeChangeNanos = nowNanos;
       calls.values().forEach(call -> call.intervalCount = Math.min(1, call.intervalCount));
     }
-    for (Map.Entry<Key, Call> entry : calls.entrySet()) {
+    for (Map.Entry<CallKey, Call> entry : calls.entrySet()) {
       Call call = entry.getValue();
       if (routeChangeNanos != null
           && call.startNanos - routeChangeNanos < ROUTE_CHANGE_DURATION.toNanos()
@@ -187,12 +187,12 @@ public final class Rpc {
   private void onRequest(int senderId, byte[] body, @Nullable Duration age) {
     try {
       RpcMessage request = RpcMessage.decode(body);
-      Key key = new Key(senderId, request.callId());
-      Action action = receivedCalls.admitRequest(key, age);
-      byte[] response = action == Action.RESPOND ? receivedCalls.findResponse(key) : null;
+      CallKey key = new CallKey(senderId, request.callId());
+      Admission admission = receivedCalls.admitRequest(key, age);
+      byte[] response = admission == Admission.RESPOND ? receivedCalls.findResponse(key) : null;
       if (response != null) {
         router.send(senderId, RESPONSE_TOPIC, response);
-      } else if (action == Action.RUN) {
+      } else if (admission == Admission.RUN) {
         startHandler(senderId, request);
       }
     } catch (IOException e) {
@@ -231,14 +231,14 @@ public final class Rpc {
 
   private void sendResponse(int officeId, RpcMessage request, String error, byte[] json) {
     byte[] body = RpcMessage.encode(request.callId(), error, json);
-    receivedCalls.recordResponse(new Key(officeId, request.callId()), body);
+    receivedCalls.recordResponse(new CallKey(officeId, request.callId()), body);
     router.send(officeId, RESPONSE_TOPIC, body);
   }
 
   private void onResponse(int senderId, byte[] body) {
     try {
       RpcMessage response = RpcMessage.decode(body);
-      Call call = calls.get(new Key(senderId, response.callId()));
+      Call call = calls.get(new CallKey(senderId, response.callId()));
       if (call != null) {
         call.response.complete(response);
       }

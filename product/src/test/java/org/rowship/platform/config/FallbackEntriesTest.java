@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,16 +23,6 @@ class FallbackEntriesTest {
       """;
 
   @TempDir Path directory;
-
-  @BeforeEach
-  void enableFailover() {
-    System.setProperty(UnreleasedFeature.SETTING_NAME, "FAILOVER");
-  }
-
-  @AfterEach
-  void disableFailover() {
-    System.clearProperty(UnreleasedFeature.SETTING_NAME);
-  }
 
   @Test
   void readsAndWritesListsAndStandbys() throws IOException {

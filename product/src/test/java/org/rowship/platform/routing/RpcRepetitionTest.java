@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.rowship.platform.task.TaskGroup;
@@ -27,7 +28,7 @@ class RpcRepetitionTest {
   private final AtomicInteger runCount = new AtomicInteger();
   private final Semaphore handlerPermits = new Semaphore(1);
   private volatile Map<Integer, Integer> detours = Map.of();
-  private volatile long nowNanos;
+  private final AtomicLong nowNanos = new AtomicLong();
   private final Rpc client = createRpc(1);
 
   @AfterEach
@@ -93,7 +94,7 @@ class RpcRepetitionTest {
 
   private CompletableFuture<Integer> startServerAndCall() {
     startServer();
-    nowNanos += Duration.ofMinutes(1).toNanos();
+    nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
     return client.callAsync(2, INCREMENT, true, Duration.ofMinutes(5));
   }
 
@@ -114,7 +115,7 @@ class RpcRepetitionTest {
 
   private void runIntervals(int count) {
     for (int index = 0; index < count; index++) {
-      nowNanos += Duration.ofMillis(500).toNanos();
+      nowNanos.addAndGet(Duration.ofMillis(500).toNanos());
       client.repeatCalls();
     }
   }
@@ -149,7 +150,7 @@ class RpcRepetitionTest {
         new Ticker() {
           @Override
           public long read() {
-            return nowNanos;
+            return nowNanos.get();
           }
         });
   }
