@@ -23,6 +23,7 @@ and *witness* for history sample.
 - [Stale keys](stale-keys.md): each database start is treated as a restore.
 - [Limits of application SQL](application-limits.md): wide keys, natural joins, key locks, returned versions and `lastval()`.
 - [Assumptions about PostgreSQL](postgres-assumptions.md): a silent WAL sender, advisory lock keys, and flushing on old minor releases.
+- [Outbox truncation](outbox-truncation.md): a dump that the primary cannot see fails instead of lacking entries.
 
 ## Log and shipping
 
@@ -39,6 +40,7 @@ and *witness* for history sample.
 - [Change kinds](change-kinds.md): a skippable frame carries them, which 0.3.0 ignores.
 - [Old peers and close reasons](oldest-peer-and-close-reasons.md): releases before 0.3.0 are refused, and TLS negotiates typed reasons.
 - [Withheld segments](withheld-segments.md): intact segments behind a damaged one are kept.
+- [Row subsets](subsets.md): how partial offices are filtered, compared and recovered from.
 
 ## Apply and snapshot transfers
 
@@ -93,6 +95,7 @@ and *witness* for history sample.
 - [Lost retirements](lost-retirements.md): refusals are rows, and admission is simulated.
 - [Undecided rows](undecided-rows.md): `verify` counts what it cannot compare.
 - [Absent bases](absent-bases.md): a key that was changed behind the triggers is not spread.
+- [Promotion](promotion.md): a fence and one commit replace a destroyed head office.
 
 ## Set-up and operations
 
@@ -112,6 +115,8 @@ and *witness* for history sample.
 - [Active settings](active-settings.md): the server is asked for what it has loaded.
 - [Adding and removing tables](table-add-and-remove.md): a removal drains the table, and rows are published only with a proof.
 - [State of earlier releases](state-of-earlier-releases.md): what the upgrade can repair.
+- [Direct DDL of migration tools](migration-tool-ddl.md): why the head office refuses it.
+- [Retired and uninstalled offices](uninstall-and-retired-wait.md): what `wait` and the agent do there.
 
 ## Measurements and reviews
 
@@ -151,7 +156,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L15](bug-L15-incomplete-handover.md): a retired office handed over too little, or too much.
 - [L16](bug-L16-unsafe-repairs.md): repairs spread damage or reverted edits, and a snapshot omitted commits.
 - [L17](bug-L17-subscription-trigger.md): a write by a subscription's trigger never replicated.
-- [L18](bug-L18-migration-reads-missing-rows.md): a migration copied no rows at an office that awaited a snapshot (open for stored SQL).
+- [L18](bug-L18-migration-reads-missing-rows.md): a migration copied no rows at an office that awaited a snapshot.
 - [L19](bug-L19-second-writers.md): a key had two writers after a restore, a retirement or a reuse.
 - [L20](bug-L20-history-without-samples.md): a memory rollback lost edits, and a restore made false conflicts.
 - [L21](bug-L21-migration-differs-by-office.md): a migration acted differently at each office.
@@ -170,7 +175,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L100](bug-L100-adopted-replaced-row.md): the row that an adopted resolution had replaced was in no view.
 - [L140](bug-L140-joined-backlog-exchange.md): a table exchange lost changes of a restored dump's backlog.
 - [L101](bug-L101-repeated-table-add.md): a backup from before `table add` reverted rows at all offices.
-- [L102](bug-L102-restore-before-table-remove.md): a backup from before `table remove` does not get that table's later edits (open).
+- [L102](bug-L102-restore-before-table-remove.md): a backup from before `table remove` does not get that table's later edits.
 - [C280](bug-C280-table-add-behind-snapshot.md): a restored hub's `table add` waited for its connected parent indefinitely.
 - [L165](bug-L165-retired-edit-of-removed-table.md): a retired office's late edits of a removed table were dropped.
 - [S1](bug-S1-join-text.md): `join` ran users' text as SQL.
@@ -215,7 +220,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C50](bug-C50-script-parts.md): the head office accepted a script that no other office could parse.
 - [C100](bug-C100-unprivileged-functions.md): replication stopped once a superuser's functions had another owner.
 - [C101](bug-C101-adoption-of-added-tables.md): `join --adopt` never ended in a network that had added a table.
-- [C102](bug-C102-head-older-than-children.md): a head office whose whole disk is older than all its children admits none (open).
+- [C102](bug-C102-head-older-than-children.md): a head office whose whole disk is older than all its children admits none.
 - [C32](bug-C32-upgrade-under-load.md): the upgrade never ended beside overlapping transactions.
 - [C200](bug-C200-first-copy-before-invitation.md): a new office stopped for good after a first copy from before its invitation.
 - [W201](bug-W201-doctor-at-halted-office.md): `doctor` exited with 0 at a halted office.
@@ -244,7 +249,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W14](bug-W14-decoded-filler-row.md): a logical slot decoded a filler row.
 - [W14](bug-W14-uninstall-tablespace.md): `uninstall` in a copy revoked the live agent's tablespace privilege.
 - [W14](bug-W14-unflagged-constraints.md): three kinds of constraint needed no `--allow-constraints`.
-- [W14](bug-W14-existing-subscriber.md): `table add` stops a subscriber that lacks the stamp columns (open).
+- [W14](bug-W14-existing-subscriber.md): `table add` stops a subscriber that lacks the stamp columns.
 - [W15](bug-W15-flyway-repeatable.md): the Flyway recipe recorded a repeatable migration that ran nowhere.
 - [W16](bug-W16-receipt-of-format-1.md): a head office with 0.1.0 confirmed no receipt of a depot.
 - [W17](bug-W17-setval-outside-range.md): Django's `loaddata` fails on a key's sequence.
@@ -312,22 +317,25 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T301](bug-T301-lost-set-aside-request.md): `conflict set-aside` waits for a lost request (open).
 - [T302](bug-T302-passed-unique-values.md): backlogs that pass unique values between offices are slow (open).
 - [C300](bug-C300-set-aside-lock-timeout.md): `conflict set-aside` failed at its first lock timeout.
-- [W320](bug-W320-insert-during-resolution.md): a resolution deletes a row that is inserted during the call (open).
-- [W321](bug-W321-late-token-release.md): a retired office's token release becomes a conflict (open).
+- [W320](bug-W320-insert-during-resolution.md): a resolution deletes a row that is inserted during the call.
+- [W321](bug-W321-late-token-release.md): a retired office's token release becomes a conflict.
 - [S300](bug-S300-links-of-replaced-authority.md): links of a replaced authority stayed open.
 - [W301](bug-W301-status-at-retired-office.md): `status` and `doctor` passed at a retired office.
 - [W302](bug-W302-local-identity-restarts.md): set-up restarted a local identity's sequence.
 - [W271](bug-W271-orphan-key-change.md): a key change before the queued check hid an orphan, and the first fix scanned tables (T271).
 - [W272](bug-W272-local-parent.md): an orphan stayed open after its local parent was inserted.
 - [W273](bug-W273-old-primary.md): the agent stayed on an old primary after a promotion.
-- [C274](bug-C274-password-before-rebuild.md): a base backup from before a rebuild refuses the agent's password (open).
-- [W275](bug-W275-dump-with-orphan.md): a dump with an orphan restores without its foreign key (open).
-- [L310](bug-L310-reserved-keys.md): a block of keys that was reserved after a restore repeats earlier keys (open).
+- [C274](bug-C274-password-before-rebuild.md): a base backup from before a rebuild refuses the agent's password.
+- [W275](bug-W275-dump-with-orphan.md): a dump with an orphan restores without its foreign key.
+- [L310](bug-L310-reserved-keys.md): a block of keys that was reserved after a restore repeats earlier keys.
 - [W310](bug-W310-snapshot-before-rewrite.md): an older snapshot saw a rewritten table as empty.
 - [W311](bug-W311-force-edit-reset.md): a resolution turned `rowship.force_edit` off.
-- [W312](bug-W312-stale-currval.md): `currval` returns an earlier key (open).
+- [W312](bug-W312-stale-currval.md): `currval` returns an earlier key.
 - [C260](bug-C260-local-foreign-key.md): a local foreign key fails while the default partition is emptied.
 - [S290](bug-S290-move-undoes-retirement.md): a restored head office's move undid a retirement.
 - [S291](bug-S291-tree-file-lacks-refusal.md): `tree.json` lacked a retirement or its refusal of late edits.
-- [L20](bug-L20-late-proof.md): false conflicts after a restore, although a neighbor has the log (open).
+- [L20](bug-L20-late-proof.md): false conflicts after a restore, although a neighbor has the log.
 - [T280](bug-T280-table-add-after-reboot.md): a `table add` waits for an offline sibling or former parent.
+- [T5](bug-T5-reboot-with-offline-depot.md): a rebooted hub's tokens waited for an offline depot.
+- [Comparison during a migration](bug-comparison-during-migration.md): anti-entropy read the new columns through an old snapshot.
+- [One port for two listeners](join-port-collision.md): a new office never connected.
