@@ -13,7 +13,7 @@ BULK_PROBABILITY = 0.002
 # With its payloads, such a transaction is shipped in chunks.
 BULK_ROW_COUNT = 1000
 INSERT_SQL = """INSERT INTO shipment (id, from_site, to_site, edit_id, payload)
-  SELECT *, %(edit_id)s, (SELECT string_agg(md5(random()::text || id), '') FROM generate_series(1, %(hash_count)s))
+  SELECT *, %(edit_id)s, (SELECT string_agg(md5(random()::text || id || n), '') FROM generate_series(1, %(hash_count)s) n)
   FROM unnest(%(keys)s::bigint[], %(from_sites)s::int[], %(to_sites)s::int[]) AS added (id) ON CONFLICT DO NOTHING"""
 VERSION_SQL = "SELECT id, _version FROM shipment WHERE id = ANY (%s) AND edit_id = %s"
 

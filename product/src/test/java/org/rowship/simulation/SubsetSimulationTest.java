@@ -3,7 +3,6 @@ package org.rowship.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,12 +32,10 @@ class SubsetSimulationTest {
 
   static Trace runSeed(long seed) {
     boolean hasFailover = seed / Schedule.values().length % 2 == 1;
-    Set<Promise> promises = EnumSet.allOf(Promise.class);
-    if (hasFailover) {
-      promises.remove(Promise.TOKEN_SUSPENSION);
-    }
+
     try {
-      Simulation simulation = new Simulation(seed, promises, null).withSubsets();
+      Simulation simulation =
+          new Simulation(seed, EnumSet.allOf(Promise.class), null).withSubsets();
       return (hasFailover ? simulation.withFailover() : simulation).run();
     } catch (AssertionError | Exception e) {
       throw new AssertionError(

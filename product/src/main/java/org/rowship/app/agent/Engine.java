@@ -46,6 +46,7 @@ import org.rowship.replication.capture.CaptureMaintenance;
 import org.rowship.replication.capture.SegmentWriter;
 import org.rowship.replication.capture.UnloggedChanges;
 import org.rowship.replication.exchange.ShadowCleaner;
+import org.rowship.replication.progress.HeadProgress;
 import org.rowship.replication.progress.Receipts;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.LocalOffice;
@@ -71,6 +72,7 @@ final class Engine implements Replication {
   private final SegmentWriter segmentWriter;
   private final LocalOffice local;
   private final Peers peers;
+  private final HeadProgress headProgress = new HeadProgress(this);
   private final BlockingQueue<CompletableFuture<MigrationProgress>> captureRequests =
       new LinkedBlockingQueue<>();
   private final BlockingQueue<CompletableFuture<Void>> flushRequests = new LinkedBlockingQueue<>();
@@ -144,7 +146,7 @@ final class Engine implements Replication {
             peers);
     tasks.<AutoCloseable>register(() -> manager.closeAfterFailure(tasks.getCloseCause()));
     links.complete(manager);
-    LogWiring.start(office, peers);
+    LogWiring.start(office, peers, headProgress);
     CaptureWiring.start(office, segmentWriter);
     snapshots.start();
     SetupWiring.startAdoption(office);
@@ -180,6 +182,10 @@ final class Engine implements Replication {
         "receipts",
         OfficeContext.REFRESH_INTERVAL,
         new Receipts(this, rpc, office.flusher, peers::getAppliedVersionVector)::run);
+    if (office.subscription.isPartial()) {
+      office.tasks.startPeriodic(
+          "head-progress", HeadProgress.INTERVAL, () -> headProgress.requestProgress(rpc));
+    }
   }
 
   RowRecovery startRowRecovery(Rpc rpc) {

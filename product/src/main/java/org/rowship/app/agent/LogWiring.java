@@ -10,8 +10,10 @@ import org.rowship.coordination.membership.RetirementRepair;
 import org.rowship.coordination.recovery.PostgresHistoryStore;
 import org.rowship.coordination.recovery.SampleArchive;
 import org.rowship.core.route.Route;
+import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ActiveSettings;
+import org.rowship.replication.progress.HeadProgress;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
 import org.rowship.storage.catalog.IndexFunctions;
@@ -45,7 +47,7 @@ final class LogWiring {
         "claim-check", OfficeContext.REFRESH_INTERVAL, office.claimCheck::run);
   }
 
-  static void start(OfficeContext office, Peers peers) {
+  static void start(OfficeContext office, Peers peers, HeadProgress headProgress) {
     Confirmations confirmations = new Confirmations(office.officeId);
     office.scheduler.schedule(
         "refresh",
@@ -105,7 +107,12 @@ final class LogWiring {
           connection.setAutoCommit(false);
           List<Integer> neighborIds = office.routes.get().getAllNeighborIds();
           peers.refreshBacklogAges(connection);
-          retention.run(connection, neighborIds, getIdleVersionVectors(office, neighborIds));
+          Topology topology = office.topology.get();
+          Map<Integer, VersionVector> idleFlushed = getIdleVersionVectors(office, neighborIds);
+          if (office.subscription.isPartial() && !neighborIds.contains(topology.getHead().id())) {
+            idleFlushed.putIfAbsent(topology.getHead().id(), headProgress.getVersionVector());
+          }
+          retention.run(connection, neighborIds, topology::isPartial, idleFlushed);
         });
   }
 

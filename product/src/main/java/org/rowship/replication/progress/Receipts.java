@@ -104,12 +104,17 @@ public final class Receipts {
       nextCall = Deadline.after(CALL_INTERVAL);
       long requestedNumber = pendingAtHeadOffice.getLast().number();
       call =
-          rpc.callAsync(headOfficeId, GET_FLUSHED, new Json.Empty(), CALL_TIMEOUT)
-              .thenAccept(
-                  flushed -> headResponse = new Response(requestedNumber, flushed.applied()));
+          requestFlushed(rpc, headOfficeId)
+              .thenAccept(applied -> headResponse = new Response(requestedNumber, applied));
     }
     confirmReceipts(connection, "parent", pendingAtParent, new Response(Long.MAX_VALUE, atParent));
     confirmReceipts(connection, "head", pendingAtHeadOffice, headResponse);
+  }
+
+  /** Asks which of this office's changes {@code officeId} has applied and flushed. */
+  static CompletableFuture<VersionVector> requestFlushed(Rpc rpc, int officeId) {
+    return rpc.callAsync(officeId, GET_FLUSHED, new Json.Empty(), CALL_TIMEOUT)
+        .thenApply(Flushed::applied);
   }
 
   private void confirmReceipts(

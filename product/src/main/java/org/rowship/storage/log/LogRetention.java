@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.segment.ChannelPosition;
@@ -117,7 +118,10 @@ public final class LogRetention {
    * @param idleFlushed what each office has that could become a neighbor by a failover
    */
   public void run(
-      Connection connection, List<Integer> neighborIds, Map<Integer, VersionVector> idleFlushed)
+      Connection connection,
+      List<Integer> neighborIds,
+      IntPredicate isPartial,
+      Map<Integer, VersionVector> idleFlushed)
       throws SQLException {
     Map<Integer, Mark> storedMarks = marks.storeMarks(connection);
     Map<Integer, ChannelPosition> channelEnds = log.getChannelEnds();
@@ -139,7 +143,14 @@ public final class LogRetention {
           neighborIds.stream()
               .map(id -> storedMarks.getOrDefault(id, Mark.START).getPosition(channel).position())
               .toList();
-      long limit = getPeerLimit(channel, peerPositions, logEnd, budget);
+      long fullCopyPosition =
+          neighborIds.stream()
+              .filter(id -> channel == officeId && !isPartial.test(id))
+              .mapToLong(
+                  id -> storedMarks.getOrDefault(id, Mark.START).getPosition(channel).position())
+              .max()
+              .orElse(logEnd);
+      long limit = getPeerLimit(peerPositions, fullCopyPosition, logEnd, budget);
       if (isSweep) {
         long expiredPosition =
             Sql.queryLong(
@@ -177,17 +188,15 @@ public final class LogRetention {
   }
 
   /**
-   * A segment of this office stays until some peer has it, because a retired office can hand over
-   * only segments.
+   * A segment of this office stays until some full peer has it, because a retired office can hand
+   * over only segments.
    */
-  private long getPeerLimit(int channel, List<Long> peerPositions, long logEnd, Budget budget) {
+  private static long getPeerLimit(
+      List<Long> peerPositions, long fullCopyPosition, long logEnd, Budget budget) {
     if (peerPositions.isEmpty()) {
       return logEnd - budget.recentBytes();
     }
-    long overBudget =
-        Math.min(
-            logEnd - budget.maxBytes(),
-            channel == officeId ? Collections.max(peerPositions) : logEnd);
+    long overBudget = Math.min(logEnd - budget.maxBytes(), fullCopyPosition);
     return Math.min(
         logEnd - budget.recentBytes(), Math.max(Collections.min(peerPositions), overBudget));
   }
