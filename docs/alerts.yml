@@ -27,6 +27,20 @@ groups:
         for: 12h
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.office }} has been cut off from its parent for 12 hours"}
+      - alert: RowshipOnFallback
+        expr: max by (office) (rowship_office_on_fallback) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.office }} has used a fallback instead of its parent for 30 minutes"}
+      - alert: RowshipFallbackNotReady
+        expr: max by (office, peer) (rowship_fallback_ready) == 0
+        for: 1h
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.office }} could not fail over to {{ $labels.peer }}; rowship doctor names the cause"}
+      - alert: RowshipUplinkFlaps
+        expr: max by (office) (increase(rowship_office_uplink_changes_total[1h])) > 6
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.office }} has switched its uplink {{ $value | humanize }} times in an hour"}
       - alert: RowshipLagHigh
         expr: max by (office) (rowship_office_lag_seconds > 120 and rowship_office_reachable == 1)
         for: 10m

@@ -22,6 +22,9 @@ function listLinkFacts(office) {
   const { state, last_error, from_parent, to_parent } = office.link;
   return [
     ["Parent", office.parent],
+    office.uplink !== office.parent && ["Uplink", `fallback ${office.uplink}`],
+    office.failback_in_seconds !== null && ["Returns in", formatSeconds(office.failback_in_seconds)],
+    ...office.fallbacks.map((fallback) => [`Fallback ${fallback.name}`, [fallback.state, fallback.last_error].filter(Boolean).join(": ")]),
     ["Link", state],
     ["Last contact", formatLastContact(office)],
     last_error && ["Last error", last_error],

@@ -37,6 +37,11 @@ function describeOffice(office, { tone, label }) {
   return tone === "healthy" ? `lag ${formatLag([office])}` : label;
 }
 
+const listRouteNotes = ({ parent, uplink, fallbacks }) => [
+  ...(uplink === parent ? [] : [`via ${uplink}`]),
+  ...fallbacks.filter(({ state }) => ["unreachable", "refused"].includes(state)).map(({ name, state }) => `fallback ${name} ${state}`),
+];
+
 export function renderTree(status, selectedName) {
   const names = new Set(status.offices.map((office) => office.name));
   const roots = status.offices.filter((office) => !names.has(office.parent));
@@ -54,7 +59,8 @@ export function renderTree(status, selectedName) {
     const [, caption, sparkline] = node.firstChild.children;
     node.className = state.tone;
     node.firstChild.ariaPressed = office.name === selectedName;
-    caption.textContent = describeOffice(office, state) + (office.subscription ? " · partial" : "");
+    node.classList.toggle("detour", office.uplink !== office.parent);
+    caption.textContent = [describeOffice(office, state), ...(office.subscription ? ["partial"] : []), ...listRouteNotes(office)].join(" · ");
     sparkline.replaceChildren(createSparkline(getSeries(office.id)));
   }
 }

@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
-import org.rowship.operations.status.DelayText;
 import org.rowship.operations.status.NetworkStatus;
 import org.rowship.operations.status.OfficeStatus;
 import org.rowship.operations.status.StatusRequest;
@@ -126,24 +125,10 @@ public final class Doctor {
     List<Check> checks =
         new ArrayList<>(List.of(Check.recommend("agent", true, "running", "running", "")));
     checks.add(checkSharedSchema(directory, status));
-    for (OfficeStatus office : status.offices()) {
-      boolean isOwn = office.name().equals(status.office());
-      if (isOwn && office.parent() == null) {
-        checks.add(FileChecks.checkAuthorityKey(directory));
-      }
-      OfficeStatus.Link link = office.link();
-      if (link != null && (isOwn || status.office().equals(office.parent()))) {
-        boolean connected = link.state() == OfficeStatus.LinkState.CONNECTED;
-        checks.add(
-            Check.recommend(
-                "link " + office.name() + " to " + office.parent(),
-                connected,
-                "connected",
-                connected ? "connected" : DelayText.describeDelay(office),
-                "check that both agents run, and that %s can reach the address of %s"
-                    .formatted(office.name(), office.parent())));
-      }
+    if (status.isFromHeadOffice()) {
+      checks.add(FileChecks.checkAuthorityKey(directory));
     }
+    checks.addAll(LinkChecks.checkLinks(status));
     // A link that is down is also a problem of its child.
     Set<String> reportedValues = checks.stream().map(Check::actual).collect(Collectors.toSet());
     for (NetworkStatus.Problem problem : status.problems()) {

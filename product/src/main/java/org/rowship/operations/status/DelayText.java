@@ -187,14 +187,14 @@ public final class DelayText {
     String text =
         "the link to %s is down, last contact %s%s"
             .formatted(
-                office.parent(),
+                office.uplink(),
                 seconds == null ? "unknown" : formatSeconds(seconds) + " ago",
                 link.lastError() == null ? "" : " (" + link.lastError() + ")");
     if (seconds != null && seconds < LONG_WAIT_SECONDS) {
       return text
           + "; once the network, both agents and their databases are up, it reconnects by itself";
     }
-    String farName = office.reachable() ? office.parent() : office.name();
+    String farName = office.reachable() ? office.uplink() : office.name();
     text +=
         "; edits are kept on both sides. Check the network, the agent and its database, and run 'rowship doctor' at "
             + farName;

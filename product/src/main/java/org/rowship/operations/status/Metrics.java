@@ -123,7 +123,7 @@ final class Metrics {
       if (link.state() != LinkState.UNKNOWN) {
         addGauge(
             "link_connected",
-            "1 if the link to the parent is connected.",
+            "1 if the link to the parent, or to the fallback in use, is connected.",
             labels,
             link.state() == LinkState.CONNECTED);
       }
@@ -151,11 +151,34 @@ final class Metrics {
     office
         .snapshotTransfers()
         .forEach(transfer -> addTransfer(labels.add("source", transfer.source()), transfer));
+    addRoute(labels, office);
     if (office.antiEntropy() != null) {
       addAntiEntropy(labels, office.antiEntropy());
     }
     if (office.health() != null) {
       addHealth(labels, office.health());
+    }
+  }
+
+  private void addRoute(Labels labels, OfficeStatus office) {
+    if (office.parent() == null || office.uplinkChanges() == null) {
+      return;
+    }
+    addGauge(
+        "office_on_fallback", "1 while the office uses a fallback.", labels, office.usesFallback());
+    addCounter(
+        "office_uplink_changes",
+        "Switches between the parent and the fallbacks.",
+        labels,
+        office.uplinkChanges());
+    for (OfficeStatus.Fallback fallback : office.fallbacks()) {
+      if (fallback.state() != OfficeStatus.FallbackState.UNKNOWN) {
+        addGauge(
+            "fallback_ready",
+            "1 if the fallback is connected and current.",
+            labels.add("peer", fallback.name()),
+            fallback.state() == OfficeStatus.FallbackState.READY);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package org.rowship.operations.status;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Instant;
 import java.util.List;
@@ -25,6 +26,12 @@ public record NetworkStatus(
     Map<String, Long> openConflictsByTable,
     @Nullable Double secondsToConverge,
     List<OfficeStatus> offices) {
+
+  @JsonIgnore
+  public boolean isFromHeadOffice() {
+    return offices.stream()
+        .anyMatch(member -> member.parent() == null && member.name().equals(office));
+  }
 
   /** Returns the problems of the offices that are not in the tree. */
   public List<Problem> listNonMemberProblems() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
+import org.rowship.core.route.RouteStatus;
 import org.rowship.storage.log.TransactionProgress;
 
 /**
@@ -14,6 +15,7 @@ import org.rowship.storage.log.TransactionProgress;
  * @param tokenCalls the oldest waiting calls
  * @param apply the changes that are received but not yet visible
  * @param largeTransactions those that are being applied
+ * @param route null from an office before format 4
  */
 record OfficeReport(
     int officeId,
@@ -25,7 +27,8 @@ record OfficeReport(
     List<Link> links,
     @Nullable AntiEntropyStatus antiEntropy,
     @Nullable List<TransactionProgress> largeTransactions,
-    @Nullable OfficeHealth health) {
+    @Nullable OfficeHealth health,
+    @Nullable RouteStatus route) {
 
   /**
    * @param bytes their stored size; 0 for the apply backlog

@@ -13,8 +13,12 @@ import org.rowship.coordination.token.TokenCall;
 import org.rowship.core.subset.Subscription;
 
 /**
- * One office and the link to its parent.
+ * One office and the link to its uplink, which is its parent unless it uses a fallback.
  *
+ * @param routeRoot the office at which its chain of working uplinks ends
+ * @param failbackInSeconds the time until it returns to a preferred uplink, if that is pending
+ * @param uplinkChanges since its agent connected to its database
+ * @param parentError why it has no connection to its parent while it uses a fallback
  * @param depth 0 for the head office
  * @param reachable whether each link from the reporting office to this one is connected
  * @param current whether it has a recent report. If not, what only this office can measure is null
@@ -37,6 +41,12 @@ public record OfficeStatus(
     int id,
     String name,
     @Nullable String parent,
+    @Nullable String uplink,
+    @Nullable String routeRoot,
+    @Nullable Double failbackInSeconds,
+    @Nullable Long uplinkChanges,
+    @Nullable String parentError,
+    List<Fallback> fallbacks,
     int depth,
     boolean reachable,
     boolean current,
@@ -66,6 +76,15 @@ public record OfficeStatus(
       tokenCalls = List.of();
       largeTransactions = List.of();
     }
+    // An agent before format 4 omits the route.
+    if (fallbacks == null) {
+      uplink = parent;
+      fallbacks = List.of();
+    }
+  }
+
+  boolean usesFallback() {
+    return !Objects.equals(uplink, parent);
   }
 
   /** An enum that JSON and text show in lower case. */
@@ -92,6 +111,22 @@ public record OfficeStatus(
     DISCONNECTED,
     UNKNOWN
   }
+
+  /** {@code BEHIND} if the fallback answers but lacks changes, or its database does not respond. */
+  public enum FallbackState implements LowerCaseName {
+    READY,
+    BEHIND,
+    UNREACHABLE,
+    REFUSED,
+    UNKNOWN;
+
+    public boolean isDisconnected() {
+      return this == UNREACHABLE || this == REFUSED;
+    }
+  }
+
+  /** The office's connection to one of its fallbacks. */
+  public record Fallback(String name, FallbackState state, @Nullable String lastError) {}
 
   /** What delays the office's changes. */
   public enum Bottleneck implements LowerCaseName {

@@ -59,6 +59,19 @@ final class ProblemFinder {
     return finder.problems;
   }
 
+  /** A parent that is unreachable itself has the problem, and a pending failback is none. */
+  static List<Problem> findBypassedLink(OfficeStatus office, List<OfficeStatus> offices) {
+    ProblemFinder finder = new ProblemFinder(office);
+    if (office.parentError() != null
+        && offices.stream()
+            .anyMatch(parent -> parent.name().equals(office.parent()) && parent.current())) {
+      finder.addWarning(
+          "the link to %s is down (%s), so it uses its fallback %s; once the network is up, it returns by itself"
+              .formatted(office.parent(), office.parentError(), office.uplink()));
+    }
+    return finder.problems;
+  }
+
   static Problem describeUnknownDialer(Topology topology, int officeId) {
     return new Problem(
         Severity.CRITICAL,

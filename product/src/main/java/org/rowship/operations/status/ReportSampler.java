@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
+import org.rowship.core.route.RouteStatus;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.status.OfficeReport.Backlog;
@@ -116,7 +117,25 @@ final class ReportSampler {
         links,
         antiEntropy,
         current.largeTransactions(),
-        health);
+        health,
+        getRouteStatus());
+  }
+
+  private RouteStatus getRouteStatus() {
+    RouteStatus status = replication.getRouteStatus();
+    return new RouteStatus(
+        status.uplinkId(),
+        status.rootId(),
+        status.failbackInSeconds(),
+        status.uplinkChangeCount(),
+        status.candidates().stream()
+            .map(
+                candidate ->
+                    new RouteStatus.Candidate(
+                        candidate.officeId(),
+                        candidate.state(),
+                        candidate.lastError() == null ? null : shortenText(candidate.lastError())))
+            .toList());
   }
 
   private Sample takeSample() {

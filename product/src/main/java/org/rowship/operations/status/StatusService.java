@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
+import org.rowship.core.route.Route;
 import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.topology.Topology;
 import org.rowship.operations.status.NetworkStatus.Problem;
@@ -127,20 +128,22 @@ public final class StatusService {
   }
 
   private NetworkStatus createStatus(StatusRequest request, Duration maxReportAge) {
-    Topology topology = replication.getTopology();
+    Route route = replication.getRoute();
+    Topology topology = route.getConfiguredTree();
     String ownName = topology.getName(replication.getOfficeId());
     ReportSet reports =
         new ReportSet(
             replication.getOfficeId(),
             exchange.getReports(),
             maxReportAge.plus(ReportSet.MAX_RESPONSE_TIME));
-    List<OfficeStatus> offices = TreeAnalyzer.analyzeOffices(topology, reports, releases.get());
+    List<OfficeStatus> offices = TreeAnalyzer.analyzeOffices(route, reports, releases.get());
     List<Problem> problems = new ArrayList<>();
     if (isRetired.getAsBoolean()) {
       problems.add(ProblemFinder.describeRetirement(ownName));
     }
     for (OfficeStatus office : offices) {
       problems.addAll(ProblemFinder.findProblems(office, request));
+      problems.addAll(ProblemFinder.findBypassedLink(office, offices));
       problems.addAll(ProblemFinder.findIncompleteUpgrade(office, releases.get().get(office.id())));
     }
     unknownDialerIds

@@ -102,8 +102,25 @@ public final class StatusText {
     return seconds == 0 ? NONE : "in " + formatSeconds(seconds);
   }
 
-  private static String formatNote(OfficeStatus office) {
+  private static List<String> describeRoute(OfficeStatus office) {
     List<String> notes = new ArrayList<>();
+    if (office.usesFallback()) {
+      Double seconds = office.failbackInSeconds();
+      notes.add(
+          "via "
+              + office.uplink()
+              + (seconds == null ? "" : ", returns in " + formatSeconds(seconds)));
+    }
+    for (OfficeStatus.Fallback fallback : office.fallbacks()) {
+      if (!fallback.name().equals(office.uplink())) {
+        notes.add("fallback " + fallback.name() + " " + fallback.state().getLabel());
+      }
+    }
+    return notes;
+  }
+
+  private static String formatNote(OfficeStatus office) {
+    List<String> notes = new ArrayList<>(describeRoute(office));
     if (office.subscription() != null) {
       List<String> values = office.subscription().getValues();
       notes.add(

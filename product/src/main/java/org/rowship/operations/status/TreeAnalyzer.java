@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.route.Route;
+import org.rowship.core.route.RouteStatus;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.topology.Topology;
@@ -41,23 +43,27 @@ final class TreeAnalyzer {
           List.of(),
           null,
           null,
+          null,
           null);
 
   private final Topology topology;
+  private final Route route;
   private final ReportSet reports;
   private final Map<Integer, OfficeRelease> releases;
   private final Set<Integer> visitedIds = new HashSet<>();
 
-  private TreeAnalyzer(Topology topology, ReportSet reports, Map<Integer, OfficeRelease> releases) {
-    this.topology = topology;
+  private TreeAnalyzer(Route route, ReportSet reports, Map<Integer, OfficeRelease> releases) {
+    this.route = route;
+    topology = route.getConfiguredTree();
     this.reports = reports;
     this.releases = releases;
   }
 
-  /** Returns the active offices, each before its descendants. */
+  /** Returns the active offices, each before its descendants in the configured tree. */
   static List<OfficeStatus> analyzeOffices(
-      Topology topology, ReportSet reports, Map<Integer, OfficeRelease> releases) {
-    TreeAnalyzer analyzer = new TreeAnalyzer(topology, reports, releases);
+      Route route, ReportSet reports, Map<Integer, OfficeRelease> releases) {
+    Topology topology = route.getConfiguredTree();
+    TreeAnalyzer analyzer = new TreeAnalyzer(route, reports, releases);
     List<OfficeStatus> offices = new ArrayList<>();
     analyzer.addSubtree(topology.getHead(), 0, offices);
     // An office whose parent is retired is still a member.
@@ -67,7 +73,7 @@ final class TreeAnalyzer {
 
   private void addSubtree(Office office, int depth, List<OfficeStatus> offices) {
     if (visitedIds.add(office.id())) {
-      offices.add(analyzeOffice(office, depth));
+      offices.add(analyzeOffice(office.withParent(route.getUplinkId(office.id())), depth));
       topology.getActiveOffices().stream()
           .filter(child -> child.parentId() == office.id())
           .sorted(Comparator.comparingInt(Office::id))
@@ -75,6 +81,7 @@ final class TreeAnalyzer {
     }
   }
 
+  /** The parent of {@code office} is its uplink, here and in the methods below. */
   private OfficeStatus analyzeOffice(Office office, int depth) {
     Aged last = reports.findLastReport(office.id());
     OfficeReport current = reports.findCurrentReport(office.id());
@@ -86,10 +93,18 @@ final class TreeAnalyzer {
         report.links().stream().map(OfficeReport.Link::transfer).filter(Objects::nonNull).toList();
     Bottleneck bottleneck = findBottleneck(office, link, current, transfers);
     OfficeRelease release = releases.get(office.id());
+    int parentId = topology.getParentId(office.id());
+    RouteStatus selection = report.route();
     return new OfficeStatus(
         office.id(),
         office.name(),
+        link == null ? null : topology.getName(parentId),
         link == null ? null : topology.getName(office.parentId()),
+        selection == null ? null : topology.getName(selection.rootId()),
+        selection == null ? null : selection.failbackInSeconds(),
+        selection == null ? null : selection.uplinkChangeCount(),
+        FallbackAnalyzer.findParentError(parentId, selection),
+        FallbackAnalyzer.listFallbacks(topology, office.id(), selection),
         depth,
         reports.isReachable(office.id()),
         current != null,

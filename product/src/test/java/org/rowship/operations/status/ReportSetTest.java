@@ -42,6 +42,7 @@ class ReportSetTest {
             List.of(links),
             null,
             null,
+            null,
             null));
   }
 }

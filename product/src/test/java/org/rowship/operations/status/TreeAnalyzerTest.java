@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.rowship.core.route.Route;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.operations.merge.MergeStatus;
@@ -227,7 +228,7 @@ class TreeAnalyzerTest {
   private List<OfficeStatus> analyzeOffices() throws InterruptedException {
     exchanges.get(DEPOT_1).refreshReports(Duration.ZERO, Duration.ofSeconds(60));
     return TreeAnalyzer.analyzeOffices(
-        topology,
+        new Route(DEPOT_1, topology, Map.of()),
         new ReportSet(DEPOT_1, exchanges.get(DEPOT_1).getReports(), ReportSet.MAX_RESPONSE_TIME),
         Map.of());
   }
