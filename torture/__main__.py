@@ -19,6 +19,7 @@ from .checker import build_report, find_violations
 from .checks.history import History, Violation
 from .collect import collect_results
 from .connection import read_office_urls
+from .failover import add_failovers
 from .fault_injector import inject_fault, inject_faults
 from .fault_plan import DEFAULT_KINDS, add_upgrades, plan_faults
 from .host import Host, run_schedule
@@ -70,6 +71,8 @@ def run_local(arguments: argparse.Namespace) -> int:
     parents = schema.build_parents(arguments.offices)
     kinds = [kind for kind in arguments.faults.split(",") if kind]
     faults = plan_faults(parents, kinds, arguments.seed, arguments.seconds, arguments.fault_gap, schema.build_subscriptions(arguments.partial_depots))
+    if arguments.failovers:
+        faults = add_failovers(faults, parents, arguments.seed, arguments.seconds, schema.build_subscriptions(arguments.partial_depots))
     if arguments.upgrade_from:
         faults = add_upgrades(faults, list(parents), arguments.seed, arguments.seconds)
     if arguments.promote:
@@ -165,6 +168,7 @@ def build_parser() -> argparse.ArgumentParser:
     local.add_argument("directory", type=Path, help="a new directory for the cluster and the record")
     local.add_argument("--offices", type=int, default=7, help="number of offices")
     local.add_argument("--faults", default=",".join(DEFAULT_KINDS), help="kinds of faults, also row_lock and expired_move")
+    local.add_argument("--failovers", action="store_true", help="add lost hubs, two hubs that fail together, and flapping links")
     local.add_argument("--fault-gap", type=float, default=4, help="mean seconds between the starts of two faults")
     local.add_argument("--rowship", default=shlex.quote(str(Path(__file__).parents[1] / "bin/rowship")), help="the command")
     local.add_argument("--upgrade-from", default="", help="the command of release 0.3.0, which each office runs at first")

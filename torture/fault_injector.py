@@ -13,6 +13,7 @@ import psycopg2
 from .backends import SIGNALS, hold_commits, hold_row_locks, signal_backends
 from .backups import BACKUP_CLASSES
 from .connection import connect_cursor
+from .failover import PAIR_KINDS, cut_pair
 from .fault_events import FaultEvent
 from .fault_plan import MOVE_KINDS, PlannedFault
 from .local_cluster import CommandError, LocalCluster
@@ -48,6 +49,8 @@ def inject_fault(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]
         return replace_disk(cluster, fault)
     if fault.kind == "promotion":
         return promote_office(cluster, fault.option)
+    if fault.kind in PAIR_KINDS:
+        return cut_pair(cluster, fault)
     if fault.kind == "expired_move":
         return move_to_expired_log(cluster, fault)
     started_at = time.time()
@@ -143,7 +146,10 @@ def move_to_expired_log(cluster: LocalCluster, fault: PlannedFault) -> list[Faul
 
 
 def replace_disk(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]:
-    """With the option "cut", the office has unshipped edits, and returns while it is still offline."""
+    """With the option "cut", the office has unshipped edits, and returns while it is still offline.
+
+    With "down", it returns after its children have switched to their fallbacks.
+    """
     office, phase_seconds = fault.office, fault.duration_seconds / 3
     backup = BACKUP_CLASSES[fault.backup_kind](cluster, office)
     backup_time = time.time() if fault.kind == "restore" else 0.0
@@ -157,6 +163,8 @@ def replace_disk(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]
     killed_at = time.time()
     backup.destroy_data()
     events.append(FaultEvent(office, fault.kind, killed_at, time.time(), backup_time))
+    if fault.option == "down":
+        time.sleep(phase_seconds)
     backup.restore_backup()
     backup.start_office()
     events.append(FaultEvent(office, "kill", killed_at, time.time()))

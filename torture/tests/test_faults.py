@@ -2,6 +2,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from ..failover import DURATION_SECONDS, add_failovers, overlaps
 from ..fault_events import FaultEvent, read_fault_events
 from ..fault_plan import WEIGHTS, plan_faults
 from ..host import read_schedule, select_host_faults
@@ -36,6 +37,15 @@ class FaultsTest(unittest.TestCase):
     def test_plan_keeps_one_copy(self) -> None:
         faults = plan_faults(build_parents(5), ["wipe"], 1, 150, 3)
         self.assertEqual(len({fault.office for fault in faults}), 4)
+
+    def test_failovers_include_each_scenario_and_are_not_delayed(self) -> None:
+        parents = build_parents(13)
+        faults = add_failovers(plan_faults(parents, list(WEIGHTS), 1, 120, 4), parents, 1, 120)
+        self.assertLessEqual({("restore", "down"), ("wipe", "down")}, {(fault.kind, fault.option) for fault in faults})
+        self.assertLessEqual({"flapping_link", "parent_cut"}, {fault.kind for fault in faults})
+        self.assertEqual([parents[fault.office] for fault in faults if fault.offset_seconds == 25], ["head", "head"])
+        scenarios = [fault for fault in faults if fault.duration_seconds == DURATION_SECONDS]
+        self.assertEqual([fault for fault in faults for other in scenarios if fault is not other and overlaps(fault, other)], [])
 
     def test_host_resumes_its_share_of_schedule(self) -> None:
         faults = read_schedule(Path(__file__).parents[1] / "forty_hosts.txt")
