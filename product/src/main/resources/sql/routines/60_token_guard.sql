@@ -24,7 +24,8 @@ END $$;
 
 CREATE OR REPLACE FUNCTION rowship.is_fencing() RETURNS boolean LANGUAGE plpgsql STABLE SET jit = off AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM rowship.token_fence, rowship.office o WHERE o.id = ${office_id} AND o.parent_id = 0);
+  RETURN EXISTS (SELECT FROM rowship.token_fence f JOIN rowship.office o ON o.id = f.office_id, rowship.office own
+    WHERE NOT o.retired AND o.parent_id <> 0 AND own.id = ${office_id} AND own.parent_id = 0);
 END $$;
 
 -- Returns whether the given release is one that its office may lack. The condition is that of TokenFence.

@@ -1,5 +1,7 @@
 package org.rowship.coordination.membership;
 
+import org.rowship.cluster.proxy.LinkConditions;
+import org.rowship.cluster.ProcessKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,8 +28,8 @@ class FallbackMembershipIT {
                   hub-2: {id: 4, parent: head, fallbacks: []}
                   hub-3: {id: 5, parent: head}
                   """,
-          "item: {}",
-          "CREATE TABLE item (id int PRIMARY KEY)");
+"item: {}",
+"CREATE TABLE item (id int PRIMARY KEY, data text)");
 
   private static void waitUntilFallbacks(String office, String... expectedNames) {
     Waits.waitUntilAsserted(
@@ -56,6 +58,37 @@ class FallbackMembershipIT {
 
   @Test
   @Order(2)
+  void fallbackKeepsTheLogForAnOfflineDepot() throws Exception {
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.sendGet("depot-1", "/metrics").body())
+                .contains("rowship_fallback_ready{office=\"depot-1\",peer=\"hub-2\"} 1"));
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    for (String office : List.of("head", "hub-2")) {
+      cluster.executeAsAdmin(office, "UPDATE rowship.retention SET recent_log_bytes = 0");
+    }
+    // Retention deletes at least 4 MB at a time, and each row has 1 MB after compression.
+    for (int id = 0; id < 8; id++) {
+      cluster.execute(
+          "head",
+          "INSERT INTO item SELECT %d, string_agg(md5(random()::text), '') FROM generate_series(1, 65536)"
+              .formatted(id));
+    }
+    cluster.waitUntilValue("hub-2", "SELECT count(*) FROM item", 8);
+    String countLargeSegments = "SELECT count(*) < 5 FROM rowship.segment WHERE lane = 1 AND byte_total > 500000";
+    cluster.waitUntilValue("head", countLargeSegments, "t");
+
+    String earlierLog = cluster.readAgentLog("depot-1");
+    cluster.getCluster().cutLink("depot-1", "hub-1", LinkConditions.Direction.BOTH);
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.waitUntilValue("depot-1", "SELECT count(*) FROM item", 8);
+    cluster.waitUntilConverged();
+    assertThat(cluster.readAgentLog("depot-1").substring(earlierLog.length()))
+        .doesNotContain("merged a snapshot");
+  }
+
+  @Test
+  @Order(3)
   void commandSetsFallbacksAndRefusesInvalidOnes() throws IOException {
     assertThat(runOfficeCommand("fallback depot-1 --none --dry-run").assertSuccess().stdout())
         .contains("depot-1 would have no fallback.");
@@ -79,7 +112,7 @@ class FallbackMembershipIT {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   void standbyReplacesDefaults() throws IOException {
     runOfficeCommand("fallback hub-3 --standby").assertSuccess();
     waitUntilFallbacks("depot-1", "hub-3");
@@ -93,7 +126,7 @@ class FallbackMembershipIT {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void defaultsFollowMovesInvitationsAndRetirements() throws IOException {
     runOfficeCommand("move depot-1 --parent hub-3").assertSuccess();
     waitUntilFallbacks("depot-1", "hub-1");

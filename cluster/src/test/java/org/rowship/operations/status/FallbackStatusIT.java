@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -25,8 +24,7 @@ class FallbackStatusIT {
       new TestCluster(
               TestCluster.CHAIN + "hub-2: {id: 4, parent: head}\n",
               "item: {}",
-              "CREATE TABLE item (id int PRIMARY KEY)")
-          .withUnreleasedFeatures(UnreleasedFeature.FAILOVER);
+              "CREATE TABLE item (id int PRIMARY KEY)");
 
   private static CommandResult runCommand(String arguments) throws IOException {
     return cluster.runCommand(arguments.split(" "));
