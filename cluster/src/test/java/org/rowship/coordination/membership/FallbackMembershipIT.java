@@ -1,7 +1,5 @@
 package org.rowship.coordination.membership;
 
-import org.rowship.cluster.proxy.LinkConditions;
-import org.rowship.cluster.ProcessKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +10,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.core.topology.Topology;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
@@ -28,8 +28,8 @@ class FallbackMembershipIT {
                   hub-2: {id: 4, parent: head, fallbacks: []}
                   hub-3: {id: 5, parent: head}
                   """,
-"item: {}",
-"CREATE TABLE item (id int PRIMARY KEY, data text)");
+          "item: {}",
+          "CREATE TABLE item (id int PRIMARY KEY, data text)");
 
   private static void waitUntilFallbacks(String office, String... expectedNames) {
     Waits.waitUntilAsserted(
@@ -75,7 +75,8 @@ class FallbackMembershipIT {
               .formatted(id));
     }
     cluster.waitUntilValue("hub-2", "SELECT count(*) FROM item", 8);
-    String countLargeSegments = "SELECT count(*) < 5 FROM rowship.segment WHERE lane = 1 AND byte_total > 500000";
+    String countLargeSegments =
+        "SELECT count(*) < 5 FROM rowship.segment WHERE lane = 1 AND byte_total > 500000";
     cluster.waitUntilValue("head", countLargeSegments, "t");
 
     String earlierLog = cluster.readAgentLog("depot-1");

@@ -26,7 +26,8 @@ class FallbackUpgradeIT {
       cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{hub-2}");
       cluster
           .runCommand("office", "fallback", "hub-1", "--to", "hub-2")
-          .assertFailure("fallbacks need release 0.4.0 at every office; upgrade, join or retire hub-2");
+          .assertFailure(
+              "fallbacks need release 0.4.0 at every office; upgrade, join or retire hub-2");
       assertThat(cluster.queryLong("head", COUNT_ROWS)).isZero();
 
       cluster.upgradeOffice("hub-2");

@@ -22,9 +22,9 @@ class FallbackStatusIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-              TestCluster.CHAIN + "hub-2: {id: 4, parent: head}\n",
-              "item: {}",
-              "CREATE TABLE item (id int PRIMARY KEY)");
+          TestCluster.CHAIN + "hub-2: {id: 4, parent: head}\n",
+          "item: {}",
+          "CREATE TABLE item (id int PRIMARY KEY)");
 
   private static CommandResult runCommand(String arguments) throws IOException {
     return cluster.runCommand(arguments.split(" "));
