@@ -59,6 +59,9 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   /** Set if the sender is a partial office with a surplus. */
   private final @Nullable RecoveredChanges recovered;
 
+  /** Each attempt runs the same job, so that the applier continues its lock escalation. */
+  private @Nullable SnapshotCommit inPlaceCommit;
+
   private final CollisionLocks collisionLocks = new CollisionLocks();
   private final RetryDelay retryDelay = new RetryDelay(RETRY_DELAY);
   private volatile @Nullable String inPlaceReason;
@@ -260,8 +263,12 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
         recovered == null
             ? source.covered()
             : SurplusReader.readAddition(context, snapshot.getHeader(), recovered);
-    new SnapshotCommit(context, snapshot, source, addition, samples, this::writeRowsInPlace, false)
-        .runExclusively();
+    if (inPlaceCommit == null || !inPlaceCommit.addition().equals(addition)) {
+      inPlaceCommit =
+          new SnapshotCommit(
+              context, snapshot, source, addition, samples, this::writeRowsInPlace, false);
+    }
+    inPlaceCommit.runExclusively();
   }
 
   private boolean canDropShadows() throws SQLException, InterruptedException {
