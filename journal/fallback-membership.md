@@ -54,3 +54,17 @@ and the second would report a healthy network for up to 16 minutes.
 A cut without `--peer` cuts only the fallback connections across the subtree's border, by the head office's current tree. Cutting all connections
 would stop a moved depot from finding its new parent. My first version derived the defaults of an office without its file from the current tree, which
 cut a restored depot from its former parent.
+
+## Fault test
+
+All runs had `--failovers`, on 4 cores of a machine with a load average of about 200.
+
+| Offices | Other faults | Switches | Result |
+|---|---|---|---|
+| 5 | None | 10 | No violation. All five scenarios ran during the workload |
+| 7 | The default kinds | 19 | No violation. 9 of 23 faults began after the workload |
+| 13 | Kills, restores, moves, migrations | 31 | Three statement timeouts of 60 s on row locks, before any fault had taken effect |
+| 13 | The same seed, with lock waits logged | 23 | No violation. The agents held row locks for 10 to 30 s |
+
+With 13 offices, each command that injects a fault took minutes to start, so most faults came after the workload. Those two runs show only that the network
+converges afterwards. I attribute the lock waits to the lack of CPU, but have not shown that.

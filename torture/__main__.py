@@ -72,6 +72,8 @@ def run_local(arguments: argparse.Namespace) -> int:
     kinds = [kind for kind in arguments.faults.split(",") if kind]
     faults = plan_faults(parents, kinds, arguments.seed, arguments.seconds, arguments.fault_gap, schema.build_subscriptions(arguments.partial_depots))
     if arguments.failovers:
+        if arguments.upgrade_from:
+            raise ValueError("--failovers cannot have --upgrade-from, because the link proxy of release 0.3.0 cuts no single pair")
         faults = add_failovers(faults, parents, arguments.seed, arguments.seconds, schema.build_subscriptions(arguments.partial_depots))
     if arguments.upgrade_from:
         faults = add_upgrades(faults, list(parents), arguments.seed, arguments.seconds)
