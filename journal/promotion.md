@@ -54,6 +54,9 @@ call `acquire_token`.
 - By reading: row recovery ran only at the head office, so a promotion would have waited for ever for changes that survive only at a partial office.
   The candidate now runs it. If that promotion is then cancelled and the old head office returns, the counters that it closed hide those rows from
   replication, and anti-entropy must repair them.
+- By reading: a rebooted office resumes its tokens behind a fence that the head office's guard enforces. A release to the old head office is taken by
+  a revocation, which passes no guard, so it gave two writers. `FencedReleases` now hides such a token. The edits that the release outranks are not
+  restored, as they are for the head office's own tokens, and stay in the conflict log.
 - The simulation never caught a planted fault that ignores restarts between two answers, in 1,000 seeds. `FenceRoundsTest` covers that rule instead.
 
 ## Measurements

@@ -84,8 +84,6 @@ def run_local(arguments: argparse.Namespace) -> int:
     directory.mkdir(parents=True)
     (directory / "plan.txt").write_text("".join(f"{fault}\n" for fault in faults))
     cluster = create_cluster(arguments, directory)
-    if arguments.promote:
-        cluster.has_final_head.clear()
     try:
         with end_abandoned_transactions(cluster.read_urls()), ThreadPoolExecutor(1) as threads:
             inject = functools.partial(inject_fault, cluster)

@@ -17,7 +17,7 @@ from .failover import PAIR_KINDS, cut_pair
 from .fault_events import FaultEvent
 from .fault_plan import MOVE_KINDS, PlannedFault
 from .local_cluster import CommandError, LocalCluster
-from .promotion import promote_office, wait_for_promotion
+from .promotion import promote_office
 
 LOG = logging.getLogger(__name__)
 # It is valid whichever earlier migrations were skipped or lost.
@@ -45,7 +45,6 @@ def inject_faults(
 
 def inject_fault(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]:
     if fault.kind in ("restore", "wipe"):
-        wait_for_promotion(cluster, fault)
         return replace_disk(cluster, fault)
     if fault.kind == "promotion":
         return promote_office(cluster, fault.option)

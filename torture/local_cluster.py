@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import threading
 from pathlib import Path
 
 from .agent_processes import AgentProcesses
@@ -32,8 +31,6 @@ class LocalCluster:
         self.run_directory = run_directory
         self.log_directory = self.directory / "_cluster/logs"
         self.agents = AgentProcesses(self.directory / "_cluster/run")
-        self.has_final_head = threading.Event()
-        self.has_final_head.set()
         self._rowship_command = rowship_command
         self._initial_command = old_command or rowship_command
         self._upgraded_offices: set[str] = set()

@@ -16,7 +16,6 @@ from .local_cluster import CommandError, LocalCluster
 
 LOG = logging.getLogger(__name__)
 OLD_HEAD = "head"
-HUB_PREFIX = "hub-"
 START_SHARE = 0.3
 LINK_KINDS = ("cut", "one_way_cut", "slow", "log_expiry")
 UNSHIPPED_SECONDS = 1
@@ -29,8 +28,6 @@ def add_promotion(faults: list[PlannedFault], new_head: str, duration_seconds: f
     offset = START_SHARE * duration_seconds
     kept = [PlannedFault(offset, 0, OLD_HEAD, "promotion", new_head)]
     for fault in faults:
-        if fault.kind == "wipe" and fault.office.startswith(HUB_PREFIX) and fault.offset_seconds <= offset:
-            continue
         if fault.office == new_head and fault.option == "cut":
             kept.append(replace(fault, option="connected"))
         elif fault.office == OLD_HEAD and fault.kind != "migration":
@@ -38,12 +35,6 @@ def add_promotion(faults: list[PlannedFault], new_head: str, duration_seconds: f
         elif not (fault.office == new_head and fault.kind in LINK_KINDS) and (fault.kind, fault.option) != ("expired_move", new_head):
             kept.append(fault)
     return sorted(kept, key=lambda fault: fault.offset_seconds)
-
-
-def wait_for_promotion(cluster: LocalCluster, fault: PlannedFault) -> None:
-    """A hub takes its first copy from the head office, so an empty one could neither answer nor be promoted."""
-    if fault.kind == "wipe" and fault.office.startswith(HUB_PREFIX):
-        cluster.has_final_head.wait(2 * COMMAND_RETRY_SECONDS)
 
 
 def repeat_command(cluster: LocalCluster, office: str, *arguments: str) -> None:
@@ -68,7 +59,6 @@ def promote_office(cluster: LocalCluster, new_head: str) -> list[FaultEvent]:
     started_at = time.time()
     repeat_command(cluster, new_head, "office", "promote", "--old-head-destroyed", "--ca", str(cluster.directory / "_cluster/ca"))
     events = [FaultEvent(OLD_HEAD, "retirement", stopped_at, started_at), FaultEvent(new_head, "promotion", started_at, time.time())]
-    cluster.has_final_head.set()
     repeat_command(cluster, new_head, "office", "retire", OLD_HEAD, "--refuse-late-edits")
     repeat_command(cluster, new_head, "wait")
     cluster.control_office(OLD_HEAD, "start")
@@ -88,6 +78,9 @@ def check_late_edits(cluster: LocalCluster, new_head: str, active_urls: dict[str
         return {office: counts or Counter() for office, counts in query_offices(urls, count_event_writes).items()}
 
     with connect_cursor(cluster.get_admin_url(OLD_HEAD)) as cursor:
+        if not query_rows(cursor, "SELECT has_rows FROM rowship.local_state")[0][0]:
+            LOG.info("The old head office stopped before its first copy, so it has no late edits")
+            return []
         # Its clients may have saved no event since it stopped.
         cursor.execute("INSERT INTO event VALUES (-1)")
     old_events = read_event_writes({OLD_HEAD: cluster.get_admin_url(OLD_HEAD)})[OLD_HEAD].keys()

@@ -50,6 +50,15 @@ class TortureIT {
         .contains("\"unique_violation\":");
   }
 
+  @Test
+  void promisesHoldAcrossAPromotion() throws Exception {
+    String report =
+        runFaultTest(
+            "--seed 4 --offices 5 --seconds 45 --fault-gap 8 --faults kill,pause,migration,move"
+                + " --promote hub-1 --edit-rate 100 --token-rate 20 --cell-rate 100 --processes 2");
+    assertThat(report).contains("\"promotion\": 1", "\"granted\":");
+  }
+
   /** Returns the report of a run without violations. */
   private String runFaultTest(String options) throws IOException, InterruptedException {
     String rowshipCommand =

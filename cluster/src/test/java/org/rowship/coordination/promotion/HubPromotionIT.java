@@ -1,6 +1,7 @@
 package org.rowship.coordination.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.pki.CertificateAuthority;
+import org.rowship.platform.pki.OfficeCredentials;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.DependentSteps;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -32,6 +35,8 @@ class HubPromotionIT {
     cluster.start();
     cluster.applyMigration("ALTER TABLE item ADD first_note text").assertSuccess();
     network.incrementPrice("depot-1", 1);
+    network.incrementPrice("depot-1", 7);
+    cluster.execute("head", "CALL rowship.acquire_token('rate', '{\"id\": 7}', '2 min')");
     cluster.waitUntilConverged();
   }
 
@@ -107,6 +112,24 @@ class HubPromotionIT {
 
   @Test
   @Order(4)
+  void releaseToTheOldHeadOfficeWaitsForTheTokenFenceOfItsAuthor() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.executeAsAdmin(
+        "hub-1",
+        "INSERT INTO rowship.token_fence (office_id, origin, known_origins, known_starts, known_ends) VALUES (3, 3::bigint << 48, '{}', '{}', '{}')");
+
+    assertThatThrownBy(
+            () ->
+                cluster.execute("hub-1", "CALL rowship.acquire_token('rate', '{\"id\": 7}', '2s')"))
+        .extracting("SQLState")
+        .isEqualTo("RS002");
+
+    cluster.start("depot-1", ProcessKind.AGENT);
+    network.incrementPrice("hub-1", 7);
+  }
+
+  @Test
+  @Order(5)
   void restartedOldHeadOfficeStaysSuspendedAndDeliversItsLateEdits() throws Exception {
     cluster.start("head", ProcessKind.DATABASE);
     network.assertWriteRefused("head", 5, "suspended");
@@ -126,7 +149,7 @@ class HubPromotionIT {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void rebuiltOfficeTakesTheLateEditsAndCanBePromotedAgain() throws Exception {
     cluster.deleteDisk("depot-1");
     cluster.start("depot-1", ProcessKind.BOTH);
@@ -136,8 +159,22 @@ class HubPromotionIT {
     network.waitUntilEqual("hub-1", "depot-1", "depot-2");
     cluster.kill("hub-1", ProcessKind.BOTH);
 
-    network.promote("depot-1", "--ca", network.getAuthorityBackup()).assertSuccess();
+    network.promote("depot-1", "--new-ca").assertSuccess();
 
+    Path invitation = cluster.getDirectory().resolve("_invitation");
+    cluster.runCommand("office", "invite", "depot-2", "--output=" + invitation).assertSuccess();
+    CommandResult.runRowship(
+            "join",
+            "--invitation=" + invitation,
+            "--keep-database",
+            "--directory=" + cluster.getOffice("depot-2").getDirectory(),
+            "--database=" + cluster.getOffice("depot-2").getServer().getAdminUrl())
+        .assertSuccess();
+    assertThat(
+            OfficeCredentials.read(cluster.getOffice("depot-2").getDirectory().resolve("tls"))
+                .authorityCertificate())
+        .isNotEqualTo(
+            CertificateAuthority.open(Path.of(network.getAuthorityBackup())).getCertificate());
     network.incrementPrice("depot-2", 4);
     network.incrementPrice("depot-2", 6);
     network.waitUntilEqual("depot-1", "depot-2");

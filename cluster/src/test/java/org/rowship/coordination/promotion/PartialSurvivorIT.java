@@ -18,7 +18,7 @@ class PartialSurvivorIT {
                 "head: {id: 1}\nhub: {id: 2, parent: head}\ndepot: {id: 3, parent: hub, subscription: [10]}",
                 "parcel: {scope: [site]}",
                 "CREATE TABLE parcel (id int, site int, PRIMARY KEY (id, site))")
-            .withUnreleasedFeatures(UnreleasedFeature.PROMOTION, UnreleasedFeature.SUBSETS)
+            .withUnreleasedFeatures(UnreleasedFeature.SUBSETS)
             .start()) {
       Path hubDisk = cluster.copyDisk("hub");
       cluster.start("hub", ProcessKind.BOTH);

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
@@ -21,8 +20,7 @@ record PromotionNetwork(TestCluster cluster) {
             offices,
             "item: {}\nrate: {token: true}",
             "CREATE TABLE item (name text PRIMARY KEY); CREATE TABLE rate (id int PRIMARY KEY, price int NOT NULL)")
-        .withSeed("INSERT INTO rate SELECT id, 0 FROM generate_series(1, 10) id")
-        .withUnreleasedFeatures(UnreleasedFeature.PROMOTION);
+        .withSeed("INSERT INTO rate SELECT id, 0 FROM generate_series(1, 10) id");
   }
 
   CommandResult promote(String office, String... options) throws IOException {

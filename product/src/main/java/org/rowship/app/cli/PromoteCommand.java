@@ -12,7 +12,6 @@ import org.rowship.coordination.promotion.PromotionStatus.Phase;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.OfficeDirectory;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.task.Deadline;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,7 +20,6 @@ import picocli.CommandLine.Option;
 /** {@code rowship office promote}. */
 @Command(
     name = "promote",
-    hidden = true,
     description = {
       "Makes this standby or hub the head office, and retires the destroyed one for good.",
       "It first fences the old head office at each office that can have its last changes, and fetches those. All of these offices must answer."
@@ -87,9 +85,6 @@ final class PromoteCommand extends ReportCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!UnreleasedFeature.PROMOTION.isEnabled()) {
-      throw new IllegalArgumentException("this release cannot promote an office");
-    }
     checkOptions();
     OfficeDirectory directory = office.open();
     String name = directory.getSettings().name();

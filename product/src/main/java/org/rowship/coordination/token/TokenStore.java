@@ -102,6 +102,12 @@ final class TokenStore implements AutoCloseable {
             // Such a token is neither granted nor passed on before its row is restored.
             restorer.restoreEdits(connection, table, arrivedKeys).forEach(read::remove);
           }
+          FencedReleases.findKeys(
+                  connection,
+                  table.schemaVersion(),
+                  read,
+                  context.replication().getPromotions().getFormerHeadIds())
+              .forEach(read::remove);
           tokens.putAll(read);
         } catch (SQLException e) {
           tolerateFailure(table, e);

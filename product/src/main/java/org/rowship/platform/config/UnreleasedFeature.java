@@ -9,12 +9,9 @@ import java.util.Locale;
  * unless a test lists it in {@link #SETTING_NAME}. Its release deletes the constant.
  */
 public enum UnreleasedFeature {
-  PROMOTION,
   SUBSETS;
 
-  /**
-   * A system property, or else an environment variable, with names like {@code PROMOTION,SUBSETS}.
-   */
+  /** A system property, or else an environment variable, with names like {@code SUBSETS}. */
   public static final String SETTING_NAME = "ROWSHIP_UNRELEASED_FEATURES";
 
   public boolean isEnabled() {
