@@ -2,6 +2,9 @@
 CREATE TABLE rowship.office_subscription (office_id int PRIMARY KEY, scope_values text[] NOT NULL);
 GRANT SELECT ON rowship.office_subscription TO PUBLIC;
 
+-- Replicated and append-only. The counters of retired offices that a row recovery has closed without their changes, as a version vector.
+CREATE TABLE rowship.closed_change (id bigint PRIMARY KEY, encoded bytea NOT NULL);
+
 -- The subscription with which this database was installed, and so the rows that it holds. A full office has no row.
 CREATE TABLE rowship.local_subscription (scope_values text[] NOT NULL);
 

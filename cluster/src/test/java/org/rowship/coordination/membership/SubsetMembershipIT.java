@@ -1,23 +1,26 @@
 package org.rowship.coordination.membership;
 
+import org.junit.jupiter.api.TestMethodOrder;
+import org.rowship.testing.CommandResult;
+import java.sql.Connection;
+import org.rowship.platform.database.Database;
+import java.nio.file.Path;
+import org.rowship.cluster.PortRange;
+import org.rowship.cluster.ProcessKind;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.Sql;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.rowship.testing.TestCluster;
+import org.rowship.platform.config.UnreleasedFeature;
+import org.rowship.testing.Waits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.testing.CommandResult.runRowship;
 
-import java.nio.file.Path;
-import java.sql.Connection;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
-import org.rowship.cluster.PortRange;
-import org.rowship.cluster.ProcessKind;
-import org.rowship.platform.config.UnreleasedFeature;
-import org.rowship.platform.database.Database;
-import org.rowship.platform.database.Sql;
-import org.rowship.testing.CommandResult;
-import org.rowship.testing.TestCluster;
-import org.rowship.testing.Waits;
-
 /** Partial offices join and retire. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SubsetMembershipIT {
   private static final String SCHEMA =
       "CREATE TABLE shipment (id int, site int, stage int NOT NULL DEFAULT 0, PRIMARY KEY (id, site))";
@@ -35,24 +38,14 @@ class SubsetMembershipIT {
           .withSeed("INSERT INTO shipment VALUES (1, 10), (2, 10), (3, 20), (4, 30)")
           .withUnreleasedFeatures(UnreleasedFeature.SUBSETS);
 
-  @Test
-  void invitedOfficeAdoptsAndReceivesOnlyHeldRows(@TempDir Path directory) throws Exception {
+  @Test @Order(1) void invitedOfficeAdoptsAndReceivesOnlyHeldRows(@TempDir Path directory) throws Exception {
     cluster.executeAsAdmin("head", "CREATE DATABASE depot2");
     String url =
-        cluster
-            .getOffice("head")
-            .getServer()
-            .getAdminUrl()
-            .replaceFirst("/\\w+(\\?|$)", "/depot2$1");
+        cluster.getOffice("head").getServer().getAdminUrl().replaceFirst("/\\w+(\\?|$)", "/depot2$1");
     Path invitation = directory.resolve("invitation");
     cluster
         .runCommand(
-            "office",
-            "invite",
-            "depot-2",
-            "--id=4",
-            "--parent=head",
-            "--subscription=20,21",
+            "office", "invite", "depot-2", "--id=4", "--parent=head", "--subscription=20,21",
             "--output=" + invitation)
         .assertSuccess();
     String[] join = {
@@ -76,9 +69,7 @@ class SubsetMembershipIT {
         cluster.waitUntilValue("hub-1", "SELECT count(*) FROM shipment WHERE id = 5", 1);
         Waits.waitUntilAsserted(
             () ->
-                assertThat(
-                        Sql.queryString(
-                            connection, "SELECT array_agg(id ORDER BY id) FROM shipment"))
+                assertThat(Sql.queryString(connection, "SELECT array_agg(id ORDER BY id) FROM shipment"))
                     .isEqualTo("{3,5}"));
       } finally {
         agent.destroyForcibly().waitFor();
@@ -88,13 +79,34 @@ class SubsetMembershipIT {
   }
 
   @Test
+  @Order(2)
+  void retiredHubHandsOverTheRowsThatItsDepotDidNotHold() throws Exception {
+    cluster.waitUntilValue("hub-1", "SELECT retired FROM rowship.office WHERE id = 4", "t");
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.execute("hub-1", "INSERT INTO shipment VALUES (11, 10), (12, 30)");
+    cluster.waitUntilValue("depot-1", "SELECT count(*) FROM shipment WHERE id = 11", 1);
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.start("head", ProcessKind.AGENT);
+    cluster.runCommand("office", "move", "depot-1", "--parent=head").assertSuccess();
+    cluster.runCommand("office", "retire", "hub-1").assertSuccess();
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(cluster.queryStrings("head", "SELECT id FROM shipment WHERE id > 10"))
+        .containsExactly("11");
+
+    cluster.start("hub-1", ProcessKind.AGENT);
+
+    cluster.waitUntilValue("head", "SELECT count(*) FROM shipment WHERE id = 12", 1);
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isZero();
+  }
+
+  @Test
+  @Order(3)
   void retiredDepotHandsOverItsOwnEdits() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);
     cluster.execute(
-        "depot-1",
-        "INSERT INTO shipment VALUES (7, 10); UPDATE shipment SET stage = 1 WHERE id = 1");
+        "depot-1", "INSERT INTO shipment VALUES (7, 10); UPDATE shipment SET stage = 1 WHERE id = 1");
     cluster.runCommand("office", "retire", "depot-1").assertSuccess();
-    cluster.waitUntilValue("hub-1", "SELECT retired FROM rowship.office WHERE id = 3", "t");
+    
     cluster.start("depot-1", ProcessKind.AGENT);
 
     cluster.waitUntilValue("head", "SELECT count(*) FROM shipment WHERE id = 7", 1);

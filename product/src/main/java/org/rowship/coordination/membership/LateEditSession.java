@@ -1,5 +1,6 @@
 package org.rowship.coordination.membership;
 
+import org.rowship.storage.log.ClosedChanges;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -110,7 +111,7 @@ public final class LateEditSession implements LinkListener {
   public void run() throws SQLException, InterruptedException, ExecutionException {
     Map<Long, Integer> chunkCounts = local.log().getStore().readChunkCounts(demoted.officeId());
     chunkCounts.forEach(snapshot::recordChunkCount);
-    stated = addOriginals(local.log().getLogged());
+    stated = addOriginals(subtractClosed(local.log().getLogged()));
     sendMessage(new Message.Hello(local.origin(), local.applied().hasRows(), stated, chunkCounts));
     try (FrameDecompressor decompressor = new FrameDecompressor()) {
       sendMessage(
@@ -163,13 +164,12 @@ public final class LateEditSession implements LinkListener {
     return !(messages.get(0) instanceof Message.Acknowledgement);
   }
 
-  private void findLostChanges() throws InterruptedException, ExecutionException {
-    if (isPeerPartial()) {
+  private void findLostChanges() throws InterruptedException, ExecutionException { if (isPeerPartial()) {
       stateChanges(peerLogged.subtract(peerLogged.filterOffice(link.getPeerId())));
       return;
     }
     VersionVector relayed = peerLogged.subtract(stated).filterOrigins(origin -> !isRetired(origin));
-    VersionVector unknown = subtractLogged(relayed);
+    VersionVector unknown = subtractLogged(relayed, local.log().getLogged());
     stateChanges(relayed.subtract(unknown));
     if (!unknown.isEmpty()) {
       lostChanges = lossProbe.findLostChanges(unknown);
@@ -177,7 +177,7 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** The peer offers a snapshot for the changes that its log lacks, and pauses their channels. */
-  private void answerOffer(VersionVector withheld) {
+  private void answerOffer(VersionVector withheld) throws SQLException {
     if (selectAccepted(withheld).isEmpty()) {
       stateChanges(withheld);
       return;
@@ -196,9 +196,9 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** The peer's mark advances, and it deletes segments, once all that it covers is flushed here. */
-  private void reportFlushedChanges() {
+  private void reportFlushedChanges() throws SQLException {
     reportDeadline = Deadline.after(REPORT_INTERVAL);
-    VersionVector flushed = addOriginals(local.flusher().getFlushed());
+    VersionVector flushed = addOriginals(subtractClosed(local.flusher().getFlushed()));
     VersionVector added = flushed.subtract(stated);
     stated = stated.union(added);
     if (!flushed.isEmpty()) {
@@ -236,14 +236,14 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** An active office delivers the changes that it has itself, at their full rank. */
-  private VersionVector selectAccepted(VersionVector changes) {
+  private VersionVector selectAccepted(VersionVector changes) throws SQLException {
     if (!local.applied().hasRows()) {
       throw new LinkException("a late edit arrived before the first copy of the rows");
     }
     return subtractLogged(
         isPeerPartial()
             ? changes.filterOffice(link.getPeerId())
-            : changes.filterOrigins(this::isRetired).union(changes.intersect(lostChanges)));
+            : changes.filterOrigins(this::isRetired).union(changes.intersect(lostChanges)), subtractClosed(local.log().getLogged()));
   }
 
   /**
@@ -254,8 +254,7 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** Removes the changes that are logged as they are or demoted. */
-  private VersionVector subtractLogged(VersionVector changes) {
-    VersionVector logged = local.log().getLogged();
+  private static VersionVector subtractLogged(VersionVector changes, VersionVector logged) {
     return DerivedIds.deriveIds(DerivedIds.deriveIds(changes.subtract(logged)).subtract(logged));
   }
 
@@ -264,7 +263,7 @@ public final class LateEditSession implements LinkListener {
     private final VersionVector accepted;
     private final Map<Long, DemotedChanges.SegmentBuilder> builders = new HashMap<>();
 
-    Handover(VersionVector covered) {
+    Handover(VersionVector covered) throws SQLException {
       accepted = selectAccepted(covered);
     }
 
@@ -288,7 +287,7 @@ public final class LateEditSession implements LinkListener {
       return change.isReleaseOrGrant()
           && (change.isNeverEdited()
               || accepted.contains(base)
-              || (base.counter() > 0 && subtractLogged(VersionVector.of(base)).isEmpty()));
+              || (base.counter() > 0 && subtractLogged(VersionVector.of(base), local.log().getLogged()).isEmpty()));
     }
 
     void appendToLog() throws InterruptedException, ExecutionException {
@@ -343,6 +342,11 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** States each demoted change under its original ID too, so that it is not sent again. */
+  /** Removes the counters that a row recovery has closed without their changes. */
+  private VersionVector subtractClosed(VersionVector logged) throws SQLException {
+    return logged.subtract(pool.call(ClosedChanges::readChanges));
+  }
+
   private VersionVector addOriginals(VersionVector logged) {
     return logged.union(DerivedIds.deriveIds(logged.filterOrigins(this::isRetired)));
   }

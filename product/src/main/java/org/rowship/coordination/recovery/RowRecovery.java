@@ -1,5 +1,7 @@
 package org.rowship.coordination.recovery;
 
+import org.rowship.storage.log.ClosedChanges;
+import org.rowship.platform.database.ConnectionPool;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -62,6 +64,7 @@ public final class RowRecovery {
   private final Rpc rpc;
   private final Applier applier;
   private final SegmentLog log;
+ private final ConnectionPool pool;
   private final RowRecoveryRule rule = new RowRecoveryRule();
   private volatile RowRecoveryRule.Decision decision = RowRecoveryRule.Decision.NONE;
   private volatile Deadline requestDeadline = Deadline.now();
@@ -88,7 +91,9 @@ public final class RowRecovery {
       RecoveryStateReader states,
       Rpc rpc,
       Applier applier,
-      SegmentLog log) {
+      SegmentLog log,
+      ConnectionPool pool) {
+    this.pool = pool;
     this.replication = replication;
     this.rpc = rpc;
     this.applier = applier;
@@ -189,8 +194,8 @@ public final class RowRecovery {
               activeIds,
               Sets.filter(activeIds, id -> !topology.isPartial(id)),
               replication.getAppliedVersionVector());
-      closeCounters(decision.closable());
-    } catch (ExecutionException e) {
+      closeCounters(decision.closable(), activeIds);
+    } catch (ExecutionException | SQLException e) {
       LOG.warn("row recovery will be repeated: {}", e.getMessage());
     }
   }
@@ -202,9 +207,11 @@ public final class RowRecovery {
         .collect(Collectors.toSet());
   }
 
-  private void closeCounters(VersionVector closable)
-      throws InterruptedException, ExecutionException {
+  private void closeCounters(VersionVector closable, Set<Integer> activeIds)
+      throws InterruptedException, ExecutionException, SQLException {
     if (!closable.isEmpty()) {
+      VersionVector retired = closable.filterOffices(id -> !activeIds.contains(id));
+      pool.run(connection -> ClosedChanges.insertChanges(connection, retired));
       applier.runExclusively(new ClosingJob(closable)).get();
       log.raiseLogStart(closable);
       LOG.warn(
