@@ -52,6 +52,11 @@ WHERE row_index = -1 AND NOT EXISTS (
   SELECT FROM rowship.violation v WHERE v.conflict_id = p.conflict_id AND (v.is_reported OR v.is_head)
   UNION ALL
   SELECT FROM rowship.replaced_row o WHERE o.conflict_id = p.conflict_id AND o.resolver_origin < p.resolver_origin AND o.row_index = -1
+  UNION ALL
+  -- A partial office omits the keys that it does not hold. An integer can be subscribed with leading zeros.
+  SELECT FROM rowship.local_subscription l, rowship.table_scope s WHERE s.scoped_table_id = p.table_id AND NOT EXISTS (
+    SELECT FROM unnest(s.key_indexes) key_index, unnest(l.scope_values) scope_value WHERE p.row_values -> 'key_values' ->> key_index
+      IN (scope_value, CASE WHEN scope_value ~ '^-?[0-9]+$' THEN scope_value::numeric::text END))
   OFFSET 0);
 
 -- Returns the JSON of a log entry that replicates.

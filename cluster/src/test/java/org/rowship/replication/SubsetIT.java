@@ -232,6 +232,10 @@ class SubsetIT {
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryStrings(office, OPEN_CONFLICTS)).as(office).isEmpty();
     }
+    String resolvedSites = "SELECT row_key ->> 'to_site' FROM rowship.conflict WHERE row_key ->> 'id' = '50' ORDER BY 1";
+    assertThat(cluster.queryStrings("head", resolvedSites)).containsExactly("10", "30");
+    assertThat(cluster.queryStrings("depot-1", resolvedSites)).containsExactly("10");
+    assertThat(cluster.queryStrings("depot-2", resolvedSites)).isEmpty();
   }
 
   @Test

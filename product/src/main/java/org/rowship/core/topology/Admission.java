@@ -19,7 +19,7 @@ public sealed interface Admission {
   /**
    * Decides by the tree alone.
    *
-   * @param acceptsLateEdits whether {@code childId} may connect if it is retired
+   * @param acceptsLateEdits whether {@code childId} may connect to a full office if it is retired
    */
   static Admission decideByTree(
       Topology tree, int childId, int parentId, boolean acceptsLateEdits) {
@@ -31,7 +31,7 @@ public sealed interface Admission {
               "office "
                   + (child == null ? childId : parentId)
                   + " is not a member of the network"));
-    } else if (child.retired() && !parent.retired() && acceptsLateEdits) {
+    } else if (child.retired() && !parent.retired() && !parent.isPartial() && acceptsLateEdits) {
       return new LateEdits(child);
     } else if (child.retired() || parent.retired()) {
       return new Refused(CloseReason.ofRetirement(child.retired() ? child : parent));

@@ -1,5 +1,6 @@
 package org.rowship.core.topology;
 
+import org.rowship.core.subset.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
@@ -70,6 +71,19 @@ class TopologyTest {
     assertThat(Admission.decideByTree(topology, 2, 3, true)).isInstanceOf(Admission.Member.class);
     assertThat(Admission.decideByTree(topology, 3, 2, true)).isInstanceOf(Admission.Refused.class);
     assertThat(Admission.decideByTree(topology, 2, 6, true)).isInstanceOf(Admission.Refused.class);
+  }
+
+  @Test
+  void partialOfficeTakesNoLateEdits() {
+    Topology topology =
+        new Topology(
+            List.of(
+                new Office(1, "head", Office.NONE, null, false),
+                new Office(2, "retired", 1, null, true),
+                new Office(3, "partial", 1, null, false, Subscription.of(List.of("10")))));
+
+    assertThat(Admission.decideByTree(topology, 2, 1, true)).isInstanceOf(Admission.LateEdits.class);
+    assertThat(Admission.decideByTree(topology, 2, 3, true)).isInstanceOf(Admission.Refused.class);
   }
 
   @Test
