@@ -83,7 +83,7 @@ class SubsetMembershipIT {
   void retiredHubHandsOverTheRowsThatItsDepotDidNotHold() throws Exception {
     cluster.waitUntilValue("hub-1", "SELECT retired FROM rowship.office WHERE id = 4", "t");
     cluster.kill("head", ProcessKind.AGENT);
-    cluster.execute("hub-1", "INSERT INTO shipment VALUES (11, 10), (12, 30)");
+    cluster.execute("hub-1", "INSERT INTO shipment VALUES (11, 10), (12, 30); UPDATE shipment SET stage = 2 WHERE id = 4");
     cluster.waitUntilValue("depot-1", "SELECT count(*) FROM shipment WHERE id = 11", 1);
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.start("head", ProcessKind.AGENT);
@@ -96,7 +96,9 @@ class SubsetMembershipIT {
     cluster.start("hub-1", ProcessKind.AGENT);
 
     cluster.waitUntilValue("head", "SELECT count(*) FROM shipment WHERE id = 12", 1);
-    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isZero();
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(cluster.queryStrings("head", "SELECT losing_row ->> 'stage' FROM rowship.conflict"))
+        .containsExactly("2");
   }
 
   @Test

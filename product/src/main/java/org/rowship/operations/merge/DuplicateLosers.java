@@ -1,5 +1,6 @@
 package org.rowship.operations.merge;
 
+import org.rowship.storage.log.ClosedChanges;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -40,10 +41,12 @@ final class DuplicateLosers {
     if (examined.containsAll(duplicated)) {
       return false;
     }
+    // The original of a closed counter has never arrived.
+    VersionVector closedCopies = DerivedIds.deriveIds(ClosedChanges.readChanges(connection));
     String query =
         PAGE.formatted(
             StoredChanges.getUnknownCondition(
-                duplicated.subtract(examined), "e.origin", "e.counter"),
+                duplicated.subtract(examined).subtract(closedCopies), "e.origin", "e.counter"),
             IS_MERGERS_RESOLUTION);
     int resolutionCount = 0;
     for (List<Duplicate> page = readPage(connection, query, -1);
