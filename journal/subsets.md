@@ -38,8 +38,12 @@ The design's model had atomic snapshots and probes. With the production code, 36
 
 A planted fault in rule 6 (merge only held keys) was not caught, because anti-entropy restores the rows. A unit test covers that rule.
 
-One double fault remains, and the simulation omits it. A hub is rolled back and halted by a partial child, while its full neighbor is emptied.
-No full neighbor then has rows to give it (2 of 3,000 seeds).
+After these changes, 2 of 3,000 seeds fail. Both lose an edit after a memory rollback together with another office's restore:
+
+- Seed 1054: a partial child halts the hub, which takes its first copy from the restored head office. That has the second history.
+- Seed 1324: two further offices had been rebuilt, so they had no samples. The cause was not isolated; the manual lists such cases for full networks too.
+
+The simulation does not empty a full office during the rollback of a partial office's parent, because that parent might then find no first copy.
 
 ## Row recovery
 
@@ -49,3 +53,22 @@ the next. Two rounds are needed because a change can move between two offices wh
 
 Two depots can recover an ancestor and its descendant, and the order of the merges decides whether the ancestor is logged. So a recovery requests
 an anti-entropy comparison at once.
+
+Wrong guess: that a closed counter's change is gone. A retired hub can return with the rows that its depots did not hold, and its late edits were skipped as
+known. The replicated table `closed_change` now names those counters. The first fix passed a test with an insert and still lost an update: the merger
+withdrew its conflict as a second copy of a known change.
+
+A partial office also admitted retired offices, and stored their late edits unfiltered. It now refuses them.
+
+## Fault test
+
+Each run took 150 s at about 300 edits a second, on 4 cores of a host with a load average of about 200. Failover was on. None had a violation.
+
+| Seed | Offices, of which partial | Faults | Edits of the scoped table | Row recoveries |
+|---|---|---|---|---|
+| 2 | 5, 2 | Restores, wipes, kills, cuts, expired logs, a move, a migration | 22,079 | 0 |
+| 298 | 5, 2 | Restores, wipes, kills, cuts, expired logs | 21,084 | 1 |
+| 231 | 5, 2 | The same, with shared labels | 16,571 | 2 |
+| 5 | 7, 3 | The default kinds, with shared labels | 24,373 | 0 |
+
+The seeds 298 and 231 were chosen because their plans destroy a hub's disk behind a cut link while its depot survives.

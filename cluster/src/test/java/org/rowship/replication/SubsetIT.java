@@ -232,10 +232,25 @@ class SubsetIT {
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryStrings(office, OPEN_CONFLICTS)).as(office).isEmpty();
     }
-    String resolvedSites = "SELECT row_key ->> 'to_site' FROM rowship.conflict WHERE row_key ->> 'id' = '50' ORDER BY 1";
-    assertThat(cluster.queryStrings("head", resolvedSites)).containsExactly("10", "30");
-    assertThat(cluster.queryStrings("depot-1", resolvedSites)).containsExactly("10");
-    assertThat(cluster.queryStrings("depot-2", resolvedSites)).isEmpty();
+  }
+
+  @Test
+  void resolvedConflictIsListedOnlyAtTheHoldersOfItsKey() throws Exception {
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.execute("hub-1", "INSERT INTO shipment VALUES (70, 10, 30)");
+    cluster.execute("head", "INSERT INTO shipment VALUES (70, 30, 30)");
+    cluster.start("hub-1", ProcessKind.AGENT);
+    cluster.waitUntilValue("head", "SELECT count(*) FROM rowship.conflict WHERE state = 'open'", 1);
+
+    cluster.execute(
+        "head",
+        "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE state = 'open'");
+    cluster.waitUntilConverged();
+
+    String query =
+        "SELECT row_key ->> 'from_site' FROM rowship.conflict WHERE row_key ->> 'id' = '70'";
+    assertThat(cluster.queryStrings("depot-1", query)).containsExactly("10");
+    assertThat(cluster.queryStrings("depot-2", query)).isEmpty();
   }
 
   @Test

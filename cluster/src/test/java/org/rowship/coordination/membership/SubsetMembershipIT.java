@@ -1,23 +1,24 @@
 package org.rowship.coordination.membership;
 
-import org.junit.jupiter.api.TestMethodOrder;
-import org.rowship.testing.CommandResult;
-import java.sql.Connection;
-import org.rowship.platform.database.Database;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.testing.CommandResult.runRowship;
+
 import java.nio.file.Path;
-import org.rowship.cluster.PortRange;
-import org.rowship.cluster.ProcessKind;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.rowship.platform.database.Sql;
-import org.junit.jupiter.api.io.TempDir;
+import java.sql.Connection;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.rowship.testing.TestCluster;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.rowship.cluster.PortRange;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.config.UnreleasedFeature;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.CommandResult;
+import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.rowship.testing.CommandResult.runRowship;
 
 /** Partial offices join and retire. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -38,14 +39,25 @@ class SubsetMembershipIT {
           .withSeed("INSERT INTO shipment VALUES (1, 10), (2, 10), (3, 20), (4, 30)")
           .withUnreleasedFeatures(UnreleasedFeature.SUBSETS);
 
-  @Test @Order(1) void invitedOfficeAdoptsAndReceivesOnlyHeldRows(@TempDir Path directory) throws Exception {
+  @Test
+  @Order(1)
+  void invitedOfficeAdoptsAndReceivesOnlyHeldRows(@TempDir Path directory) throws Exception {
     cluster.executeAsAdmin("head", "CREATE DATABASE depot2");
     String url =
-        cluster.getOffice("head").getServer().getAdminUrl().replaceFirst("/\\w+(\\?|$)", "/depot2$1");
+        cluster
+            .getOffice("head")
+            .getServer()
+            .getAdminUrl()
+            .replaceFirst("/\\w+(\\?|$)", "/depot2$1");
     Path invitation = directory.resolve("invitation");
     cluster
         .runCommand(
-            "office", "invite", "depot-2", "--id=4", "--parent=head", "--subscription=20,21",
+            "office",
+            "invite",
+            "depot-2",
+            "--id=4",
+            "--parent=head",
+            "--subscription=20,21",
             "--output=" + invitation)
         .assertSuccess();
     String[] join = {
@@ -69,7 +81,9 @@ class SubsetMembershipIT {
         cluster.waitUntilValue("hub-1", "SELECT count(*) FROM shipment WHERE id = 5", 1);
         Waits.waitUntilAsserted(
             () ->
-                assertThat(Sql.queryString(connection, "SELECT array_agg(id ORDER BY id) FROM shipment"))
+                assertThat(
+                        Sql.queryString(
+                            connection, "SELECT array_agg(id ORDER BY id) FROM shipment"))
                     .isEqualTo("{3,5}"));
       } finally {
         agent.destroyForcibly().waitFor();
@@ -83,7 +97,9 @@ class SubsetMembershipIT {
   void retiredHubHandsOverTheRowsThatItsDepotDidNotHold() throws Exception {
     cluster.waitUntilValue("hub-1", "SELECT retired FROM rowship.office WHERE id = 4", "t");
     cluster.kill("head", ProcessKind.AGENT);
-    cluster.execute("hub-1", "INSERT INTO shipment VALUES (11, 10), (12, 30); UPDATE shipment SET stage = 2 WHERE id = 4");
+    cluster.execute(
+        "hub-1",
+        "INSERT INTO shipment VALUES (11, 10), (12, 30); UPDATE shipment SET stage = 2 WHERE id = 4");
     cluster.waitUntilValue("depot-1", "SELECT count(*) FROM shipment WHERE id = 11", 1);
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.start("head", ProcessKind.AGENT);
@@ -106,9 +122,10 @@ class SubsetMembershipIT {
   void retiredDepotHandsOverItsOwnEdits() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);
     cluster.execute(
-        "depot-1", "INSERT INTO shipment VALUES (7, 10); UPDATE shipment SET stage = 1 WHERE id = 1");
+        "depot-1",
+        "INSERT INTO shipment VALUES (7, 10); UPDATE shipment SET stage = 1 WHERE id = 1");
     cluster.runCommand("office", "retire", "depot-1").assertSuccess();
-    
+
     cluster.start("depot-1", ProcessKind.AGENT);
 
     cluster.waitUntilValue("head", "SELECT count(*) FROM shipment WHERE id = 7", 1);

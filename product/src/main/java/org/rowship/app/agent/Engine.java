@@ -194,7 +194,9 @@ final class Engine implements Replication {
             this,
             new RecoveryStateReader(this, local.subsets().surplus, snapshots.receiver),
             rpc,
-            apply.applier, office.log, office.pool);
+            apply.applier,
+            office.log,
+            office.pool);
     office.tasks.startPeriodic("row-recovery", RowRecovery.INTERVAL, recovery::runPass);
     return recovery;
   }

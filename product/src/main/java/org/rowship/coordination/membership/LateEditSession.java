@@ -1,6 +1,5 @@
 package org.rowship.coordination.membership;
 
-import org.rowship.storage.log.ClosedChanges;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -39,6 +38,7 @@ import org.rowship.replication.ship.LocalOffice;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.log.ChunkReader;
+import org.rowship.storage.log.ClosedChanges;
 
 /**
  * The link from a retired office, which gets no rows and whose control messages are dropped. Its
@@ -164,7 +164,8 @@ public final class LateEditSession implements LinkListener {
     return !(messages.get(0) instanceof Message.Acknowledgement);
   }
 
-  private void findLostChanges() throws InterruptedException, ExecutionException { if (isPeerPartial()) {
+  private void findLostChanges() throws InterruptedException, ExecutionException {
+    if (isPeerPartial()) {
       stateChanges(peerLogged.subtract(peerLogged.filterOffice(link.getPeerId())));
       return;
     }
@@ -243,7 +244,8 @@ public final class LateEditSession implements LinkListener {
     return subtractLogged(
         isPeerPartial()
             ? changes.filterOffice(link.getPeerId())
-            : changes.filterOrigins(this::isRetired).union(changes.intersect(lostChanges)), subtractClosed(local.log().getLogged()));
+            : changes.filterOrigins(this::isRetired).union(changes.intersect(lostChanges)),
+        subtractClosed(local.log().getLogged()));
   }
 
   /**
@@ -287,7 +289,8 @@ public final class LateEditSession implements LinkListener {
       return change.isReleaseOrGrant()
           && (change.isNeverEdited()
               || accepted.contains(base)
-              || (base.counter() > 0 && subtractLogged(VersionVector.of(base), local.log().getLogged()).isEmpty()));
+              || (base.counter() > 0
+                  && subtractLogged(VersionVector.of(base), local.log().getLogged()).isEmpty()));
     }
 
     void appendToLog() throws InterruptedException, ExecutionException {

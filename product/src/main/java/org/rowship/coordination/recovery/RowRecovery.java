@@ -1,7 +1,5 @@
 package org.rowship.coordination.recovery;
 
-import org.rowship.storage.log.ClosedChanges;
-import org.rowship.platform.database.ConnectionPool;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -22,6 +20,7 @@ import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.Json;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
@@ -34,6 +33,7 @@ import org.rowship.replication.apply.LocalJob;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.Surplus;
 import org.rowship.replication.snapshot.OmittedRows;
+import org.rowship.storage.log.ClosedChanges;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.log.VersionVectorStore;
 import org.slf4j.Logger;
@@ -64,7 +64,7 @@ public final class RowRecovery {
   private final Rpc rpc;
   private final Applier applier;
   private final SegmentLog log;
- private final ConnectionPool pool;
+  private final ConnectionPool pool;
   private final RowRecoveryRule rule = new RowRecoveryRule();
   private volatile RowRecoveryRule.Decision decision = RowRecoveryRule.Decision.NONE;
   private volatile Deadline requestDeadline = Deadline.now();

@@ -1,6 +1,5 @@
 package org.rowship.operations.merge;
 
-import org.rowship.storage.log.ClosedChanges;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DerivedIds;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.log.ClosedChanges;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.StoredChanges;
 

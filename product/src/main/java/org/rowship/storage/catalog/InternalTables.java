@@ -20,7 +20,7 @@ public final class InternalTables {
           "rowship.token_fence",
           "rowship.replaced_row",
           "rowship.office_subscription",
-"rowship.closed_change",
+          "rowship.closed_change",
           TokenSql.TABLE_TOKEN_NAME);
 
   private InternalTables() {}

@@ -2,8 +2,9 @@ package org.rowship.storage.log;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.rowship.platform.database.Sql;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+
 /**
  * The counters of retired offices that a row recovery has closed. The version vectors have them,
  * but a retired office that returns can have their changes, and hands those over as late edits.

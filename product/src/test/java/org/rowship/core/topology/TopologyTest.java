@@ -1,12 +1,12 @@
 package org.rowship.core.topology;
 
-import org.rowship.core.subset.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.rowship.core.subset.Subscription;
 
 class TopologyTest {
   private static final Topology TREE =
@@ -82,7 +82,8 @@ class TopologyTest {
                 new Office(2, "retired", 1, null, true),
                 new Office(3, "partial", 1, null, false, Subscription.of(List.of("10")))));
 
-    assertThat(Admission.decideByTree(topology, 2, 1, true)).isInstanceOf(Admission.LateEdits.class);
+    assertThat(Admission.decideByTree(topology, 2, 1, true))
+        .isInstanceOf(Admission.LateEdits.class);
     assertThat(Admission.decideByTree(topology, 2, 3, true)).isInstanceOf(Admission.Refused.class);
   }
 
