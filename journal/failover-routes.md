@@ -19,7 +19,7 @@ So the tree keeps its authority, and each office picks one uplink from a short l
 | | When a change arrives from a direction that is not the tree's | Rejected on paper: a restored hub sees exactly that, and the checks exist for it |
 | | A replicated row for each switch | Rejected on paper: other channels can overtake it, and the table would grow |
 | | Until a peer has acknowledged what the office had during any detour | Chosen. Without it, 1 of 300 simulated runs had a false conflict |
-| Whom does anti-entropy compare with? | The neighbors on the route | Rejected. Each failover would start a scan of all tables. Passing the requests of a former neighbor to a current one also made a handshake repeat forever: 67 of 2,500 simulated runs |
+| Whom does anti-entropy compare with? | The neighbors on the route | Rejected. Each failover would start a scan of all tables. Passing a fallback's requests to another neighbor made a handshake repeat forever in 66 of 2,500 simulated runs |
 | | The tree's neighbors, and any candidate with a request, over the route | Chosen |
 | Where does a shipper resume on a new route? | At the peer's mark, which is old or missing | It reads the whole retained log only to skip it. Found by reading, and not measured |
 | | At the last checkpoint of the log's end that the hello covers | Chosen. With at most 65 checkpoints, it rereads at most three times the log that the peer lacks |
@@ -28,7 +28,7 @@ So the tree keeps its authority, and each office picks one uplink from a short l
 ## Measured
 
 Seven offices on four cores, 3,000 edits/s, links of 100 Mbit/s with a round trip of 20 ms. Each row is one run, on a machine whose load average was
-over 200. Every run ended with exactly the saved edits and no conflict. The figures are the longest stalls between healthy offices.
+200 to 450 when sampled. Every run ended with exactly the saved edits and no conflict. The figures are the longest stalls between healthy offices.
 
 | Fault | Edits | Token handoffs |
 |---|---|---|
