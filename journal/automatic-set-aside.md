@@ -75,3 +75,20 @@ rows wait. The test for offices that were moved or joined later is deleted, beca
 of the head office no longer sets rows aside. A function that is falsely declared `IMMUTABLE` is believed.
 
 **Tests.** The `keeps...` tests of `AutomaticSetAsideIT`.
+
+## Migrations that release 0.3.0 ran
+
+An upgraded head office has no record of their checks, so it set nothing aside. The origin runs the script in its search, so it did, and it can only delete. An
+edited row then left all offices, where a new network keeps its earlier version.
+
+| Option | Verdict |
+|---|---|
+| Record each existing check in the upgrade | It brings W330 back for the head office's own checks |
+| Find the checks in the script's text, or by `xmin` | The first guesses, and a dump erases the second |
+| Run the script again without the checks, and roll back | Most scripts fail the second time |
+| Let the origin wait too | Safe, but each such row needs an operator |
+| The origin sends the digests from its search, and the head office acts first | Chosen. A digest covers name and definition, so no other check matches |
+
+The origin waits while the head office is unreachable or has release 0.3.0. If a later migration has renamed the check or its columns, no digest matches, and the origin deletes.
+
+**Test.** `MigrationUpgradeIT`.

@@ -25,3 +25,5 @@ release then cannot be told from a late edit, and closing it could hide one. Rep
 each migration, would cost more than the one click that it saves.
 
 **Test.** `LateReleaseIT`, through a hub and in a snapshot.
+
+Release 0.3.0 recorded no digest, so the limit also holds for its revocations. The upgrade cannot add them for a row that was edited since.

@@ -203,6 +203,8 @@ public final class TestCluster
                   "--schema=" + options.schemaFile(),
                   "--seed=" + options.seedFile());
           postgresSettings.forEach((name, value) -> arguments.add("--set=" + name + "=" + value));
+          officePostgresBins.forEach(
+              (office, bin) -> arguments.add("--office-postgres-bin=" + office + "=" + bin));
           agentJavaOptions.forEach(option -> arguments.add("--agent-java-option=" + option));
           runReleasedCommand(arguments.toArray(String[]::new)).assertSuccess();
           return LocalCluster.open(directory);

@@ -2,63 +2,191 @@ package org.rowship.coordination.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
+import static org.rowship.testing.Waits.waitUntilAsserted;
 
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
-/** Migrations between release 0.3.0 and this one, during a rolling upgrade. */
+/** The migrations, constraints and triggers of release 0.3.0, during a rolling upgrade. */
 final class MigrationUpgradeIT {
+  private static final String MIXED_TRIGGER =
+      """
+      CREATE TRIGGER on_write AFTER INSERT OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION cascade_delete();
+      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER on_write
+      """;
+
+  private static final TestCluster cluster =
+      new TestCluster(
+              "head: {id: 1}\nupgraded: {id: 2, parent: head}\nreleased: {id: 3, parent: head}",
+              "scan: {}\nstock: {}\nrole: {}\nrole_grant: {}\ninvoice: {}\ncrate: {}\ndjango_migrations: {}",
+              """
+              CREATE TABLE scan (id int PRIMARY KEY, code text) PARTITION BY LIST (id);
+              CREATE TABLE scan_default PARTITION OF scan DEFAULT;
+              CREATE TABLE note (id int); CREATE TABLE job (command text); CREATE TABLE report (id int);
+              CREATE TABLE stock (id int PRIMARY KEY, amount int); CREATE TABLE role (id int PRIMARY KEY);
+              CREATE TABLE role_grant (id bigserial PRIMARY KEY, grantor_id int REFERENCES role, grantee_id int REFERENCES role,
+                note text, UNIQUE (grantor_id, grantee_id));
+              CREATE TABLE invoice (id int PRIMARY KEY, role_id int REFERENCES role) PARTITION BY RANGE (id);
+              CREATE TABLE invoice_default PARTITION OF invoice DEFAULT;
+              CREATE TABLE crate (id int PRIMARY KEY); CREATE TABLE label (); CREATE TABLE django_migrations (id int PRIMARY KEY);
+              CREATE FUNCTION cascade_delete() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM public.label; RETURN NULL; END'
+              """)
+          .withSeed("INSERT INTO stock VALUES (1, 1); INSERT INTO role VALUES (1), (2), (3)")
+          .withOtherPostgres("upgraded");
+
+  @BeforeAll
+  static void upgradeDuringMigrations() throws Exception {
+    cluster.startReleased(ReleasedVersion.FORMAT_3);
+    cluster.runReleasedCommand("wait").assertSuccess();
+    cluster.kill("upgraded", ProcessKind.AGENT);
+    cluster.execute(
+        "upgraded",
+        """
+        INSERT INTO scan VALUES (1); INSERT INTO job VALUES ('INSERT INTO report SELECT id FROM scan');
+        UPDATE stock SET amount = -1; INSERT INTO stock VALUES (2, NULL), (3, 3), (4, 4);
+        INSERT INTO role_grant (grantor_id, grantee_id, note) VALUES (1, 2, 'first')""");
+    cluster.execute("upgraded", MIXED_TRIGGER.formatted("crate"));
+    cluster.execute(
+        "head",
+        """
+        INSERT INTO role_grant (grantor_id, grantee_id, note) VALUES (1, 2, 'second');
+        ALTER TABLE stock ADD CONSTRAINT own_check CHECK (amount <> 4)""");
+    applyReleasedMigration(
+        """
+        DO 'BEGIN CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1); INSERT INTO note VALUES (1); END';
+        PREPARE add_note AS INSERT INTO note VALUES (2); EXECUTE add_note;
+        DELETE FROM report;
+        DO 'DECLARE query text; BEGIN CREATE TABLE extra (); FOR query IN TABLE job LOOP EXECUTE query; END LOOP; END'""");
+    applyReleasedMigration(
+        "ALTER TABLE stock ADD CHECK (amount > 0), ALTER amount SET NOT NULL",
+        "--allow-constraints",
+        "--assume-current");
+
+    cluster.upgradeOffice("upgraded");
+    setSetAsideDelay("1 hour");
+    int logOffset = cluster.readAgentLog("head").length();
+    cluster.upgradeOffice("head");
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.readAgentLog("head").substring(logOffset))
+                .containsPattern("(?s)is complete.*violates"));
+    setSetAsideDelay("0");
+    cluster.waitUntilValue(
+        "upgraded", "SELECT count(*) FROM pg_constraint WHERE conname = 'stock_amount_check'", 1);
+    cluster
+        .applyMigration("ALTER TABLE stock DROP CONSTRAINT IF EXISTS own_check", "--assume-current")
+        .assertSuccess();
+    cluster.waitUntilConverged();
+  }
+
+  @AfterAll
+  static void destroyCluster() throws IOException {
+    cluster.close();
+  }
+
   @Test
   void eachReleaseRunsTheMigrationsOfTheOther() throws Exception {
-    try (TestCluster cluster =
-        new TestCluster(
-            "head: {id: 1}\nupgraded: {id: 2, parent: head}\nreleased: {id: 3, parent: head}",
-            "scan: {}",
-            """
-            CREATE TABLE scan (id int PRIMARY KEY, code text) PARTITION BY LIST (id);
-            CREATE TABLE scan_default PARTITION OF scan DEFAULT;
-            CREATE TABLE note (id int); CREATE TABLE job (command text); CREATE TABLE report (id int)""")) {
-      cluster.startReleased(ReleasedVersion.FORMAT_3);
-      cluster.runReleasedCommand("wait").assertSuccess();
-      cluster.kill("upgraded", ProcessKind.AGENT);
-      cluster.execute("upgraded", "INSERT INTO scan VALUES (1)");
-      cluster.execute(
-          "upgraded", "INSERT INTO job VALUES ('INSERT INTO report SELECT id FROM scan')");
-      Path file =
-          Files.writeString(
-              cluster.getDirectory().resolve("released.sql"),
-              """
-              DO 'BEGIN CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1); INSERT INTO note VALUES (1); END';
-              PREPARE add_note AS INSERT INTO note VALUES (2); EXECUTE add_note;
-              DELETE FROM report;
-              DO 'DECLARE query text; BEGIN CREATE TABLE extra (); FOR query IN TABLE job LOOP EXECUTE query; END LOOP; END'""");
-      cluster.runReleasedCommand("schema", "apply", file.toString()).assertSuccess();
+    // The block has run while the row was being moved to its new partition.
+    assertThat(cluster.queryStrings("upgraded", "TABLE report")).containsExactly("1");
+    assertThatThrownBy(
+            () ->
+                cluster.execute("upgraded", "ALTER TABLE scan ALTER code TYPE text COLLATE \"C\""))
+        .hasMessageContaining("would change the collations");
+    cluster
+        .applyMigration("DO 'BEGIN CREATE UNIQUE INDEX ON scan (code, id); END'")
+        .assertSuccess();
 
-      cluster.upgradeOffice("upgraded");
-      cluster.upgradeOffice("head");
-      cluster.waitUntilConverged();
-      // The block has run while the row was being moved to its new partition.
-      assertThat(cluster.queryStrings("upgraded", "TABLE report")).containsExactly("1");
-      assertThatThrownBy(
-              () ->
-                  cluster.execute(
-                      "upgraded", "ALTER TABLE scan ALTER code TYPE text COLLATE \"C\""))
-          .hasMessageContaining("would change the collations");
-      cluster
-          .applyMigration("DO 'BEGIN CREATE UNIQUE INDEX ON scan (code, id); END'")
-          .assertSuccess();
-
-      cluster.waitUntilConverged();
-      for (String office : cluster.getOfficeNames()) {
-        assertThat(cluster.queryStrings(office, "TABLE note")).containsExactly("1", "2");
-        assertThat(cluster.queryStrings(office, "SELECT id FROM scan_1")).containsExactly("1");
-        assertThat(cluster.queryString(office, "SELECT to_regclass('scan_code_id_idx')"))
-            .isNotNull();
-      }
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryStrings(office, "TABLE note")).containsExactly("1", "2");
+      assertThat(cluster.queryStrings(office, "SELECT id FROM scan_1")).containsExactly("1");
+      assertThat(cluster.queryString(office, "SELECT to_regclass('scan_code_id_idx')")).isNotNull();
     }
+  }
+
+  @Test
+  void setsAsideOnlyWhatAnEarlierMigrationRejectsAndKeepsTheEarlierVersion() throws Exception {
+    assertEverywhere(
+        cluster, "SELECT id || '=' || amount FROM stock ORDER BY id", "1=1", "3=3", "4=4");
+    waitUntilAsserted(
+        () ->
+            assertEverywhere(
+                cluster,
+                "SELECT row_key ->> 'id' FROM rowship.conflict WHERE table_name = 'stock' AND state = 'open' ORDER BY 1",
+                "1",
+                "2"));
+  }
+
+  @Test
+  void deletingALinkSupersedesItsEvictedDuplicate() throws Exception {
+    String states = "SELECT state FROM rowship.conflict WHERE table_name = 'role_grant'";
+    waitUntilAsserted(() -> assertEverywhere(cluster, states, "open"));
+
+    cluster.execute("upgraded", "DELETE FROM role_grant WHERE grantor_id = 1");
+    cluster.waitUntilConverged();
+
+    waitUntilAsserted(() -> assertEverywhere(cluster, states, "superseded"));
+    assertEverywhere(cluster, "SELECT id FROM role_grant WHERE grantor_id = 1");
+  }
+
+  @Test
+  void orphanTakesAFreedKeyAtSerializable() throws Exception {
+    cluster.execute("head", "INSERT INTO role_grant (id, grantor_id) VALUES (11, 2), (12, 3)");
+    cluster.waitUntilConverged();
+    cluster.executeAsAdmin(
+        "head",
+        """
+        BEGIN ISOLATION LEVEL SERIALIZABLE;
+        SET LOCAL session_replication_role = replica; DELETE FROM role WHERE id = 3; SET LOCAL session_replication_role = origin;
+        UPDATE role_grant SET id = id - 1 WHERE id IN (11, 12);
+        DO 'BEGIN ASSERT (SELECT _version FROM role_grant WHERE id = 11 AND grantor_id = 3) = 3; END';
+        ROLLBACK""");
+  }
+
+  @Test
+  void reportsAnEarlierMixedTriggerAndRefusesANewOne() throws Exception {
+    String cause = "label, which no insert trigger fills";
+    assertThat(cluster.runCommand("doctor", "--office", "upgraded").stdout())
+        .contains("on_write on public.crate", cause);
+    assertThatThrownBy(() -> cluster.execute("upgraded", MIXED_TRIGGER.formatted("stock")))
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void refusesAMigrationToolsDirectDdl() {
+    assertThatThrownBy(
+            () -> cluster.execute("head", "SET application_name = django; CREATE TABLE crane ()"))
+        .hasMessageContaining("it would change only the head office");
+  }
+
+  @Test
+  void marksAPartitionedForeignKeyNotValid() throws Exception {
+    assumeTrue(cluster.queryLong("upgraded", "SHOW server_version_num") >= 180000);
+    assertThat(
+            cluster.queryStrings(
+                "upgraded",
+                "SELECT convalidated FROM pg_constraint WHERE conname = 'invoice_role_id_fkey'"))
+        .containsExactly("f", "f");
+  }
+
+  private static void applyReleasedMigration(String script, String... options) throws IOException {
+    Path file = Files.writeString(cluster.getDirectory().resolve("released.sql"), script);
+    String[] command = {"schema", "apply", file.toString()};
+    cluster.runReleasedCommand(ObjectArrays.concat(command, options, String.class)).assertSuccess();
+  }
+
+  private static void setSetAsideDelay(String delay) throws Exception {
+    cluster.executeAsAdmin(
+        "upgraded", "UPDATE rowship.rejection_policy SET set_aside_delay = '%s'".formatted(delay));
   }
 }

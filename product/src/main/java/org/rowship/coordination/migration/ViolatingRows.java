@@ -75,8 +75,15 @@ public final class ViolatingRows {
    * @param hasLocalCause whether a row is invalid here although the head office had it when the
    *     migration succeeded there, or its correction has not arrived, or a local table lacks its
    *     parent
+   * @param unrecordedChecks the migration's checks, if it has any and the head office may have run
+   *     it before format 4, which recorded none
    */
-  public record Result(List<Change> rows, boolean hasLocalCause) {}
+  public record Result(
+      List<Change> rows,
+      boolean hasLocalCause,
+      RowChecks.@Nullable MigrationChecks unrecordedChecks) {
+    private static final Result EMPTY = new Result(List.of(), false, null);
+  }
 
   private ViolatingRows(Connection connection, boolean ignoresLocalChecks) {
     this.ignoresLocalChecks = ignoresLocalChecks;
@@ -110,16 +117,17 @@ public final class ViolatingRows {
       Connection connection, int officeId, boolean ignoresLocalChecks, LockBackoff backoff)
       throws SQLException {
     if (!isMigrationBlocked(connection)) {
-      return new Result(List.of(), false);
+      return Result.EMPTY;
     }
     ViolatingRows finder = new ViolatingRows(connection, ignoresLocalChecks);
     String filter;
     String isUnseen;
+    RowChecks.MigrationChecks checks = null;
     try {
       // The blocked migration can commit until this transaction has its lock.
       Catalog catalog = new MigrationTransaction(connection, officeId, backoff).getCatalog();
       if (!isMigrationBlocked(connection)) {
-        return new Result(List.of(), false);
+        return Result.EMPTY;
       }
       int version = MigrationStore.readPendingVersion(connection);
       Migration migration =
@@ -134,6 +142,9 @@ public final class ViolatingRows {
           catalog,
           version == 0 ? null : migration,
           "ORDER BY (%s) IS TRUE, t._edited_at".formatted(isUnseen));
+      if (migration.constraintEffects() == null) {
+        checks = RowChecks.readMigrationChecks(connection, migration.version());
+      }
     } finally {
       connection.rollback();
       connection.setAutoCommit(true);
@@ -141,7 +152,8 @@ public final class ViolatingRows {
     return new Result(
         finder.readRows(finder.keysByTableId, filter),
         finder.lacksLocalParent
-            || !finder.readRows(finder.invalidKeysByTableId, "NOT (" + isUnseen + ")").isEmpty());
+            || !finder.readRows(finder.invalidKeysByTableId, "NOT (" + isUnseen + ")").isEmpty(),
+        checks == null || checks.definitionDigests().isEmpty() ? null : checks);
   }
 
   private static boolean isMigrationBlocked(Connection connection) throws SQLException {

@@ -10,6 +10,8 @@ import org.rowship.coordination.migration.MigrationStore;
 import org.rowship.core.conflict.SetAsideSchedule;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.routing.RpcException;
 import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.log.ChannelStatus;
@@ -32,12 +34,14 @@ public final class AutomaticSetAside {
   private final SetAsideService service;
   private final Replication replication;
   private final ConnectionPool pool;
+  private final Rpc rpc;
   private final SetAsideSchedule schedule = new SetAsideSchedule();
 
-  public AutomaticSetAside(SetAsideService service, Replication replication, ConnectionPool pool) {
+  public AutomaticSetAside(SetAsideService service, Replication replication, ConnectionPool pool, Rpc rpc) {
     this.service = service;
     this.replication = replication;
     this.pool = pool;
+    this.rpc = rpc;
   }
 
   public void setDueRowsAside() throws SQLException, InterruptedException {
@@ -65,7 +69,7 @@ public final class AutomaticSetAside {
     try {
       SetAsideService.Result result =
           sourceId == MIGRATION_SOURCE_ID
-              ? service.setMigrationRowsAside()
+              ? service.setMigrationRowsAside(rpc, replication.getTopology().getHead().id())
               : setChangesAside(sourceId);
       if (result.rowCount() > 0) {
         LOG.warn(
@@ -79,7 +83,7 @@ public final class AutomaticSetAside {
             sourceId == MIGRATION_SOURCE_ID ? "the next migration" : "office " + sourceId);
       }
       return result.rowCount() > 0;
-    } catch (SQLException | IllegalArgumentException e) {
+    } catch (SQLException | RpcException | IllegalArgumentException e) {
       LOG.warn("setting rejected rows aside failed, and will be repeated: {}", e.getMessage());
       return false;
     }

@@ -26,6 +26,9 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.routing.RpcException;
+import org.rowship.storage.catalog.RowChecks;
+import org.rowship.storage.catalog.RowChecks.MigrationChecks;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.apply.ApplyDryRun;
 import org.rowship.replication.apply.ApplyDryRun.Rejection;
@@ -49,6 +52,12 @@ public record SetAsideService(
       new Endpoint<>("conflict/set-aside", Request.class, Result.class);
   public static final Duration TIMEOUT = Duration.ofMinutes(30);
 
+  /** Sets aside the caller's rows that the checks of a migration before format 4 reject. */
+  private static final Endpoint<MigrationChecks, Result> CHECKS_ENDPOINT =
+      new Endpoint<>("conflict/set-aside-by-checks", MigrationChecks.class, Result.class);
+
+  private static final Duration CHECKS_TIMEOUT = Duration.ofMinutes(2);
+
   private static final int MAX_LISTED_ROW_COUNT = 100;
   private static final int MAX_ATTEMPT_COUNT = 20;
 
@@ -64,6 +73,14 @@ public record SetAsideService(
   /** Serves requests, and passes on those for other offices, until the result is closed. */
   public AutoCloseable registerEndpoints(Rpc rpc, AdminServer admin) {
     rpc.register(ENDPOINT, (senderId, request) -> setRowsAside(request.dryRun()));
+    rpc.register(
+        CHECKS_ENDPOINT,
+        (senderId, checks) -> {
+          try (Connection connection = database.connect()) {
+            RowChecks.recordMigrationChecks(connection, checks);
+          }
+          return setInvalidRowsAside(senderId, checks.version());
+        });
     return admin.register(
         ENDPOINT,
         request ->
@@ -72,9 +89,18 @@ public record SetAsideService(
                 : rpc.call(request.officeId(), ENDPOINT, request, TIMEOUT));
   }
 
-  /** Sets aside the rows that block the next migration, unless the cause is local. */
-  synchronized Result setMigrationRowsAside() throws SQLException, InterruptedException {
+  /**
+   * Sets aside the rows that block the next migration, unless the cause is local. The head office
+   * must act first, because only it can keep a row's earlier version. So this fails if that office
+   * lacks the record of the migration's checks, and does not answer.
+   */
+  synchronized Result setMigrationRowsAside(Rpc rpc, int headId)
+      throws SQLException, InterruptedException, RpcException {
     ViolatingRows.Result result = findMigrationRows(true);
+    MigrationChecks checks = result.unrecordedChecks();
+    if (checks != null && headId != officeId && !result.rows().isEmpty()) {
+      rpc.call(headId, CHECKS_ENDPOINT, checks, CHECKS_TIMEOUT);
+    }
     return setRowsAside(result.hasLocalCause() ? List.of() : result.rows(), List.of(), false);
   }
 

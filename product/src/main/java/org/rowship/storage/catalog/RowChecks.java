@@ -13,7 +13,32 @@ public final class RowChecks {
   /** A constraint or an index. */
   public record Check(String id, String dropStatement, String definitionDigest) {}
 
+  /** The digests of the checks that the migration {@code version} creates. */
+  public record MigrationChecks(int version, List<String> definitionDigests) {}
+
   private RowChecks() {}
+
+  public static MigrationChecks readMigrationChecks(Connection connection, int version)
+      throws SQLException {
+    return new MigrationChecks(
+        version,
+        Sql.queryStrings(
+            connection,
+            "SELECT definition_digest FROM rowship.migration_check WHERE version = ?",
+            version));
+  }
+
+  /** Records what another office has seen a migration create. */
+  public static void recordMigrationChecks(Connection connection, MigrationChecks checks)
+      throws SQLException {
+    for (String digest : checks.definitionDigests()) {
+      Sql.update(
+          connection,
+          "INSERT INTO rowship.migration_check VALUES (?, ?) ON CONFLICT DO NOTHING",
+          digest,
+          checks.version());
+    }
+  }
 
   public static List<Check> readChecks(Connection connection, String tableName)
       throws SQLException {
