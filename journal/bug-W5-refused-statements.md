@@ -29,6 +29,9 @@ an unprotected one is still restamped, because the token guard needs its version
 update, or after a delete, since only then can a key have been freed. A single key update still takes no such lock. A bulk one can get `40001`, which a retry
 ends, instead of an error that no retry ended.
 
+**A protected row that takes an unprotected row's key** needed version 1, by which the token guard finds a new key that a nested statement has deleted again. The stamp
+now makes the guard's check of a first token itself, and raises the version only if it passes. `TokenGuardIT.protectedOrphanTakesTheKeyOfAnUnprotectedRow` tests it.
+
 ## Open
 
 **An unchanged unique column in `SET` deadlocks with inserts of children.** With any `BEFORE UPDATE` row trigger, PostgreSQL locks the row

@@ -38,10 +38,10 @@ DECLARE
   freed record;
 BEGIN
   SELECT t._version, t._token_epoch, t._token_holder INTO freed FROM ${table} t WHERE ${new_key_match};
-  -- The token guard takes version 1 for a key that had no token.
-  IF FOUND AND (freed._token_holder <> 0 OR NEW._token_holder = 0) THEN
+  -- The token guard takes version 1 for a key that had no token, so a higher one needs its check here.
+  IF FOUND AND (CASE WHEN freed._token_holder <> 0 OR NEW._token_holder = 0 THEN true ELSE ${may_insert_first_token} END) THEN
     NEW._version := greatest(NEW._version, freed._version + 2);
-    NEW._token_epoch := greatest(NEW._token_epoch, freed._token_epoch);
+    NEW._token_epoch := greatest(NEW._token_epoch, rowship.get_next_epoch(freed._token_epoch, freed._token_holder, NEW._token_holder));
   END IF;
 END $rowship$;
 

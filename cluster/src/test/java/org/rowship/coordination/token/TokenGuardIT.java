@@ -24,6 +24,7 @@ class TokenGuardIT {
               '"Rate Card"': {token: true}
               parcel: {token: true, token_condition: "doubled > 200 AND base <> 'x'"}
               audit: {}
+              toll: {token: true, token_condition: "price > 0"}
               tariff: {token: true, token_condition: "price > 0"}
               """,
               """
@@ -32,6 +33,7 @@ class TokenGuardIT {
               CREATE TABLE parcel (id bigint PRIMARY KEY, price int, base text DEFAULT '',
                 doubled int GENERATED ALWAYS AS (2 * price) STORED);
               CREATE TABLE audit (id bigint PRIMARY KEY, rate_id bigint);
+              CREATE TABLE toll (id bigint PRIMARY KEY, price int, audit_id bigint REFERENCES audit);
               CREATE TABLE tariff (id bigint PRIMARY KEY, price int) PARTITION BY RANGE (id);
               CREATE TABLE tariff_low PARTITION OF tariff FOR VALUES FROM (0) TO (100);
               CREATE TABLE tariff_high (price int, id bigint NOT NULL);
@@ -211,6 +213,31 @@ class TokenGuardIT {
     }
     cluster.waitUntilValue(
         "head", "SELECT (value, _token_holder, _token_epoch) FROM rate WHERE id = 5", "(9,3,1)");
+  }
+
+  @Test
+  void protectedOrphanTakesTheKeyOfAnUnprotectedRow() throws SQLException {
+    head.execute("INSERT INTO toll VALUES (1, 0, NULL), (2, 0, NULL)");
+    cluster.waitUntilConverged();
+    depot.assertRefused("UPDATE toll SET id = id - 1, price = id - 1", "head holds");
+
+    head.execute("INSERT INTO audit VALUES (-1); INSERT INTO toll VALUES (11, 0, NULL), (12, 5, -1)");
+    // The parent is absent only inside this transaction, so no office reports the orphan.
+    cluster.executeAsAdmin(
+        "head",
+        """
+        BEGIN; SET LOCAL session_replication_role = replica;
+        CREATE TEMP TABLE parent AS SELECT * FROM audit WHERE id = -1; DELETE FROM audit WHERE id = -1;
+        SET LOCAL session_replication_role = origin;
+        UPDATE toll SET id = id - 1 WHERE id > 10;
+        SET LOCAL session_replication_role = replica;
+        INSERT INTO audit TABLE parent; COMMIT""");
+
+    cluster.waitUntilValue(
+        "depot-1",
+        "SELECT concat_ws(' ', price, _version, _token_holder, _token_epoch) FROM toll WHERE id = 11",
+        "5 3 1 1");
+    head.execute("DELETE FROM toll; DELETE FROM audit WHERE id = -1");
   }
 
   @Test

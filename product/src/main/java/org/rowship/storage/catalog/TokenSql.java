@@ -199,7 +199,9 @@ public final class TokenSql {
           "record_removal",
           "",
           "record_delete",
-          "");
+          "",
+          "may_insert_first_token",
+          "false");
     }
     SchemaVersion schemaVersion = table.schemaVersion();
     Map<String, Object> variables = new HashMap<>(triggerVariables);
@@ -228,6 +230,9 @@ public final class TokenSql {
         recordRemoval,
         "record_delete",
         "IF pg_catalog.texteq(TG_OP, 'DELETE') THEN " + recordRemoval + " RETURN OLD; END IF;",
+        "may_insert_first_token",
+        "rowship.may_insert_first_token(%s, %s, NEW._token_epoch)"
+            .formatted(table.id(), getHomeKey(schemaVersion, "NEW")),
         "has_tokens",
         "true",
         "first_token_holder",
