@@ -75,3 +75,12 @@ restart weekly reach 20,000 starts in ten years.
 
 A control message holds 4 MiB, which is about 250,000 starts. `ManyIncarnationsIT` runs two offices with 100,000, where an agent's
 peak memory is 210 MiB instead of 145, and a state transfer of 20,000 rows takes 29 s instead of 1.5.
+
+## Why the count is a limit (C12)
+
+The triage proposed to record an origin only once it has a change. That was already so: a version vector has no entry without a counter, and
+`ManyIncarnationsIT` now checks that a start without a write adds none. A server that restarts in a loop costs nothing unless applications write in between.
+
+The rest cannot be removed. A restored disk looks like a restart, so each start needs an ID that no other start can have drawn, and so a random one. An old
+backup can return with unshipped changes of any origin, so an office must keep each origin's counters to tell them from those that it has applied. Splitting control
+messages would move the limit, to the heap and to the time of a snapshot transfer, which is 29 s at 100,000. `doctor` warns at that count.

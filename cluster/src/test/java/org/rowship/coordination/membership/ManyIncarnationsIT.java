@@ -3,10 +3,12 @@ package org.rowship.coordination.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.storage.log.VersionVectorStore;
 import org.rowship.testing.ClosedIncarnations;
 import org.rowship.testing.TestCluster;
 
@@ -78,6 +80,21 @@ class ManyIncarnationsIT {
     cluster.applyMigration("ALTER TABLE traffic DROP edit_count").assertSuccess();
     cluster.waitUntilConverged();
     cluster.runCommand("verify", "--office", DEPOT).assertSuccess();
+  }
+
+  @Test
+  void doctorWarnsOfThemAndAStartWithoutWritesAddsNone() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.kill(DEPOT, ProcessKind.BOTH);
+    cluster.start(DEPOT, ProcessKind.BOTH);
+    cluster.waitUntilValue(DEPOT, "SELECT rowship.are_tokens_resumed()", "t");
+    cluster.waitUntilConverged();
+
+    long origin = cluster.queryLong(DEPOT, "SELECT rowship.get_origin()");
+    try (Connection connection = cluster.connectAsAdmin("head")) {
+      assertThat(VersionVectorStore.APPLIED.read(connection).asMap().containsKey(origin)).isFalse();
+    }
+    assertThat(cluster.runCommand("doctor").stdout()).contains("restarts in a loop");
   }
 
   private static void waitUntilMarksAreStored() {

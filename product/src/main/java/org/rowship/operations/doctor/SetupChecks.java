@@ -13,6 +13,7 @@ import org.rowship.storage.catalog.AgentRole;
 import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.IncompatibilityReport;
 import org.rowship.storage.catalog.StoredFormat;
+import org.rowship.storage.log.VersionVectorStore;
 
 /** Repeats the checks of set-up at an office that exists. */
 final class SetupChecks {
@@ -22,6 +23,9 @@ final class SetupChecks {
       WHERE relnamespace = 'rowship'::regnamespace AND relkind <> 'v' AND privilege_type <> 'SELECT' AND grantee <> relowner
         AND pg_get_userbyid(grantee) !~ '^rowship_guard_' ORDER BY 1
       """;
+
+  /** Snapshot transfers are slow from here, and a control message holds about 250,000. */
+  private static final int HIGH_ORIGIN_COUNT = 100_000;
 
   private SetupChecks() {}
 
@@ -38,10 +42,21 @@ final class SetupChecks {
     }
     if (StoredFormat.readVersion(connection) == FormatVersion.CURRENT) {
       checks.add(checkPrivileges(connection));
+      checks.add(checkOriginCount(connection));
       checks.addAll(checkObstacles(connection));
       checks.addAll(checkNameCollisions(connection));
     }
     return checks;
+  }
+
+  private static Check checkOriginCount(Connection connection) throws SQLException {
+    int originCount = VersionVectorStore.APPLIED.read(connection).getOriginCount();
+    return Check.recommend(
+        "database starts",
+        originCount < HIGH_ORIGIN_COUNT,
+        "under " + HIGH_ORIGIN_COUNT,
+        originCount + " in the network that were followed by a write",
+        "stop any server that restarts in a loop; before the limit of about 250000, run 'rowship uninstall' and set the network up again");
   }
 
   private static List<Check> checkHost(Connection connection) throws SQLException {
