@@ -17,6 +17,7 @@ enum Fault {
   LOG_INVISIBLE_COMMITS(Promise.NO_FALSE_CLAIM),
   SKIP_FLUSH(Promise.DURABLE_CONFIRMATION),
   SKIP_SUSPENSION(Promise.TOKEN_SUSPENSION),
+  FORGET_DISCARDED_HISTORY(Promise.ROLLBACK_RETENTION, Schedule.ROLLBACK),
 
   /** The other neighbors' marks count for a moved office only while its own mark is empty. */
   IGNORE_MOVES_BESIDE_MARK(Promise.NO_FALSE_CONFLICT, Schedule.MOVES),

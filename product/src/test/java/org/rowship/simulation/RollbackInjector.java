@@ -1,9 +1,11 @@
 package org.rowship.simulation;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.rowship.coordination.recovery.DiscardedHistory;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.topology.Topology;
@@ -85,14 +87,13 @@ final class RollbackInjector {
         .forEach(edits::recordConflict);
     disk.requests.values().forEach(request -> request.stagedRows().forEach(edits::recordConflict));
 
-    VersionVector ambiguous =
-        disk.getVisibleVersionVector()
-            .filterOffice(agent.getOfficeId())
-            .subtract(halt.fork().common());
-    for (int peerId : agent.getNeighborIds()) {
-      if (peerId != halt.peerId() && !ambiguous.isEmpty()) {
-        agent.historyStore.insertRequest(peerId, ambiguous, /* needsStaging= */ true);
-      }
+    if (!environment.hasFault(Fault.FORGET_DISCARDED_HISTORY)) {
+      DiscardedHistory.recordAmbiguousChanges(
+          agent.historyStore,
+          halt,
+          agent.getOfficeId(),
+          disk.getVisibleVersionVector(),
+          List.copyOf(disk.marks.keySet()));
     }
     Disk recovered = new Disk();
     recovered.requests.putAll(disk.requests);

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
@@ -37,6 +38,7 @@ final class Simulation {
   private final AccountWorkload accounts;
   private int officeCount;
   private final int keyCount;
+  private Consumer<Network> stepListener = unused -> {};
 
   /** One in this many steps is a failure. */
   private final int failureInterval;
@@ -75,6 +77,12 @@ final class Simulation {
   /** Lets each office switch to any of its candidates at any step, beside the schedule's faults. */
   Simulation withFailover() {
     environment.membership().assignFallbacks(random);
+    return this;
+  }
+
+  /** Runs {@code listener} before each step that can inject a failure. */
+  Simulation withStepListener(Consumer<Network> listener) {
+    stepListener = listener;
     return this;
   }
 
@@ -229,6 +237,7 @@ final class Simulation {
   }
 
   private void runStep(Agent agent) throws Exception {
+    stepListener.accept(network);
     Agent head = network.getAgent(Membership.HEAD_ID);
     if (environment.membership().hasFallbacks() && environment.isOneIn(failureInterval)) {
       agent.selectRandomUplink();

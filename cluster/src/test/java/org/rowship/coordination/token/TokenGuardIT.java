@@ -221,7 +221,8 @@ class TokenGuardIT {
     cluster.waitUntilConverged();
     depot.assertRefused("UPDATE toll SET id = id - 1, price = id - 1", "head holds");
 
-    head.execute("INSERT INTO audit VALUES (-1); INSERT INTO toll VALUES (11, 0, NULL), (12, 5, -1)");
+    head.execute(
+        "INSERT INTO audit VALUES (-1); INSERT INTO toll VALUES (11, 0, NULL), (12, 5, -1)");
     // The parent is absent only inside this transaction, so no office reports the orphan.
     cluster.executeAsAdmin(
         "head",

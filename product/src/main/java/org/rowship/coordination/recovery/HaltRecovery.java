@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import org.rowship.coordination.adoption.ReceivedRowStaging;
 import org.rowship.coordination.adoption.RowStaging;
-import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.snapshot.FirstCopyGuard;
@@ -102,12 +101,12 @@ public final class HaltRecovery {
         """);
     RowStaging.deleteRows(connection);
     FirstCopyGuard.installPolicies(connection);
-    recordDiscardedChanges(
-        connection,
+    DiscardedHistory.recordAmbiguousChanges(
+        new PostgresHistoryStore(connection),
         halt,
-        VisibleVersionVector.readVersionVector(connection)
-            .filterOffice(halt.fork().officeId())
-            .subtract(halt.fork().common()));
+        Sql.queryInt(connection, "SELECT rowship.get_office_id()"),
+        VisibleVersionVector.readVersionVector(connection),
+        Sql.queryInts(connection, "SELECT reader_id FROM rowship.mark"));
     for (String table : DISCARDED_TABLES) {
       Sql.execute(connection, "DELETE FROM rowship." + table);
     }
@@ -120,21 +119,5 @@ public final class HaltRecovery {
     // Without its name, the slot is replaced, and with it the discarded changes that it holds.
     Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = false, slot_name = NULL");
     return stagedRowCount;
-  }
-
-  /**
-   * The discarded copy may have shipped {@code changes} to each present or former neighbor but the
-   * one that halted it.
-   */
-  private static void recordDiscardedChanges(
-      Connection connection, Halt halt, VersionVector changes) throws SQLException {
-    for (int peerId :
-        Sql.queryInts(
-            connection,
-            "SELECT reader_id FROM rowship.mark WHERE reader_id > 0 AND reader_id NOT IN (rowship.get_office_id(), ?)",
-            halt.peerId())) {
-      new UnprovenHistory(new PostgresHistoryStore(connection), peerId)
-          .recordChanges(changes, /* needsStaging= */ true);
-    }
   }
 }

@@ -37,7 +37,8 @@ public final class AutomaticSetAside {
   private final Rpc rpc;
   private final SetAsideSchedule schedule = new SetAsideSchedule();
 
-  public AutomaticSetAside(SetAsideService service, Replication replication, ConnectionPool pool, Rpc rpc) {
+  public AutomaticSetAside(
+      SetAsideService service, Replication replication, ConnectionPool pool, Rpc rpc) {
     this.service = service;
     this.replication = replication;
     this.pool = pool;

@@ -9,9 +9,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.ProbeAnswers;
+import org.rowship.core.version.SurvivorSearch;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.conflict.UnreportedConflicts;
 import org.rowship.operations.merge.Merger;
@@ -40,12 +41,6 @@ public final class LossDetector {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
   private static final long POLL_INTERVAL_MILLIS = 20;
-
-  /**
-   * One probe misses a change that moves to an office that has answered, from one that then loses
-   * its disk and answers.
-   */
-  private static final int PROBE_COUNT = 2;
 
   private final Replication replication;
   private final Merger merger;
@@ -96,39 +91,37 @@ public final class LossDetector {
    */
   public static @Nullable VersionVector findSurvivingChanges(ProbeService probes)
       throws InterruptedException, AdminException {
-    return findSurvivingChanges(probes, incompleteResult -> {});
+    SurvivorSearch search = new SurvivorSearch();
+    return runSearch(probes, search) == null ? search.getSurvivingChanges() : null;
   }
 
-  private static @Nullable VersionVector findSurvivingChanges(
-      ProbeService probes, Consumer<Probe.Result> onIncomplete)
+  /** Returns the answers to a probe that an office has not answered, or null if there is none. */
+  private static @Nullable ProbeAnswers runSearch(ProbeService probes, SurvivorSearch search)
       throws InterruptedException, AdminException {
-    VersionVector surviving = VersionVector.EMPTY;
-    for (int index = 0; index < PROBE_COUNT; index++) {
-      Probe.Result result = probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of()));
-      if (!result.doneIds().containsAll(result.activeIds())) {
-        onIncomplete.accept(result);
-        return null;
+    while (search.needsProbe()) {
+      ProbeAnswers answers = runProbe(probes);
+      if (!search.recordProbe(answers)) {
+        return answers;
       }
-      surviving = surviving.union(result.collectClaimedChanges());
     }
-    return surviving;
+    return null;
+  }
+
+  private static ProbeAnswers runProbe(ProbeService probes)
+      throws InterruptedException, AdminException {
+    return probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of())).toAnswers();
   }
 
   /** Returns those of {@code changes} that their own office and all reachable ones lack. */
   public static VersionVector findLostChanges(ProbeService probes, VersionVector changes)
       throws InterruptedException {
     try {
-      Probe.Result result = probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of()));
-      return changes.filterOffices(result.doneIds()::contains).subtract(result.captured());
+      ProbeAnswers answers = runProbe(probes);
+      return changes.filterOffices(answers.doneIds()::contains).subtract(answers.captured());
     } catch (AdminException e) {
       // The agent's session has ended, and the next one asks again.
       return VersionVector.EMPTY;
     }
-  }
-
-  /** Returns whether no answering office has {@code id}, and its own has answered or is retired. */
-  private static boolean isLost(Probe.Result result, ChangeId id) {
-    return hasAnsweredOrLeft(result, id.getOfficeId()) && !result.captured().contains(id);
   }
 
   /**
@@ -141,23 +134,18 @@ public final class LossDetector {
     awaitedBases = baseGate.getAwaitedBases();
     if (awaitedBases.stream()
         .anyMatch(base -> previousBases.contains(base) && !logged.contains(base))) {
-      Probe.Result result = probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of()));
+      ProbeAnswers answers = runProbe(probes);
       baseGate.recordSurvivingChanges(
-          logged.filterOffices(id -> hasAnsweredOrLeft(result, id)),
-          result.captured().union(logged));
+          logged.filterOffices(answers::hasAnsweredOrLeft), answers.captured().union(logged));
     }
-  }
-
-  private static boolean hasAnsweredOrLeft(Probe.Result result, int officeId) {
-    return result.doneIds().contains(officeId) || !result.activeIds().contains(officeId);
   }
 
   private boolean tryReport(UnreportedConflicts conflicts, ProbeService probes)
       throws SQLException, InterruptedException, AdminException {
-    List<Probe.Result> incompleteResults = new ArrayList<>();
-    VersionVector surviving = findSurvivingChanges(probes, incompleteResults::add);
-    if (surviving == null) {
-      int loserCount = conflicts.reportLosers(id -> isLost(incompleteResults.get(0), id));
+    SurvivorSearch search = new SurvivorSearch();
+    ProbeAnswers incompleteAnswers = runSearch(probes, search);
+    if (incompleteAnswers != null) {
+      int loserCount = conflicts.reportLosers(incompleteAnswers::isLost);
       if (loserCount > 0) {
         LOG.warn(
             "reported {} conflicts that waited for changes that no reachable office has",
@@ -166,7 +154,7 @@ public final class LossDetector {
       return false;
     }
     Deadline deadline = Deadline.after(APPLY_TIMEOUT);
-    while (!replication.getCheckedVersionVector().containsAll(surviving)) {
+    while (!search.provesLoss(replication.getCheckedVersionVector())) {
       if (deadline.isExpired()) {
         return false;
       }

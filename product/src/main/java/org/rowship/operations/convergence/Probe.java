@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.version.ProbeAnswers;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.storage.catalog.MigrationProgress;
@@ -51,6 +52,10 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
     /** Returns all that the offices that have answered will have once they have converged. */
     VersionVector collectClaimedChanges() {
       return partialSurplus == null ? captured : captured.union(partialSurplus);
+    }
+
+    ProbeAnswers toAnswers() {
+      return new ProbeAnswers(captured, collectClaimedChanges(), activeIds, doneIds);
     }
 
     Map<Integer, String> listStaleTables() {
