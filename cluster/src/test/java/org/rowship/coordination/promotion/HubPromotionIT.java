@@ -145,6 +145,8 @@ class HubPromotionIT {
         .applyMigration("ALTER TABLE item ADD third_note text", "--office", "head")
         .assertFailure("a promotion has retired this office");
     assertThat(cluster.runCommand("status", "--office", "head").stdout()).contains("it is retired");
+    Waits.waitUntilAsserted(
+        () -> cluster.runCommand("uninstall", "--dry-run", "--office", "head").assertSuccess());
     cluster.getOffice("head").stop();
   }
 
