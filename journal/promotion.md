@@ -70,3 +70,17 @@ that the old head office must not answer.
 | 3 hubs, 3 depots | 10,000 | 6.4 | 8.6 | 8.1 |
 | 2 hubs, 1 depot | 3,000,000 | 5.5 | 6.3 | |
 | 3 hubs, 3 depots, links of 1 Mbit/s with 300 ms each way | 10,000 | 9.0 | 15.9 | 14.8 |
+
+## Fault tests
+
+`python3 -m torture local --promote HUB`, on the same host. Its load delayed the faults, so that in seeds 1, 2, 3 and 5 the old head office restarted only after the workload.
+
+| Seed | Offices | Faults | Result |
+|---|---|---|---|
+| 1 | 5 | Kills, cuts, a move, a migration | The violations of `merged` above |
+| 2 | 7 | All default kinds | A hub was emptied after the head office had stopped, and never reconnected, because it used only its parent. With such wipes postponed, no violation. An office without rows now uses its fallbacks |
+| 3 | 5, one partial | All default kinds, and a wipe of the new head office 1 s after its promotion | Only the errors of a wrong statement in the workload for partial offices, which therefore made no edits |
+| 4 | 5, one partial | Kills, pauses, restores, a move, a migration. The old head office restarted during the workload | The same |
+| 5 | 5 | Kills, wipes, restores, cuts, expired logs. The new head office was restored during its promotion | No violation. The old head office had no rows, so late edits and `verify` were not checked |
+
+The simulation passed 3,000 seeds, with 3,634 commits, 1,755 cancellations, 28,145 restores and 17 halts.
