@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
@@ -57,10 +56,7 @@ class SubsetIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(OFFICES, TABLES, SCHEMA)
-          .withSeed(SEED)
-          .withUnreleasedFeatures(UnreleasedFeature.SUBSETS)
-          .withExpectedDamage();
+      new TestCluster(OFFICES, TABLES, SCHEMA).withSeed(SEED).withExpectedDamage();
 
   @Test
   void depotGetsExactlyItsRowsOfSmallAndLargeTransactions() throws Exception {

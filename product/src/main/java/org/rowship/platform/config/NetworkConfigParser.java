@@ -53,7 +53,8 @@ final class NetworkConfigParser {
     YamlMapping entry = getOfficeEntry(officeEntries, name);
     List<String> keys = new ArrayList<>(List.of("id", "parent", "address", "database"));
     keys.addAll(FallbackEntries.getKeys());
-    entry.checkKeys(SubsetConfigParser.addKey(keys, SubsetConfigParser.SUBSCRIPTION_KEY));
+    keys.add(SubsetConfigParser.SUBSCRIPTION_KEY);
+    entry.checkKeys(keys);
     String parent = entry.findString("parent");
     if (parent != null && !officeEntries.getKeys().contains(parent)) {
       throw entry.createError(
@@ -102,7 +103,7 @@ final class NetworkConfigParser {
     for (String name : tableEntries.getKeys()) {
       YamlMapping entry = tableEntries.getMapping(name, "table '" + name + "'");
       List<String> tokenKeys = List.of("token", "token_condition");
-      entry.checkKeys(SubsetConfigParser.addKey(tokenKeys, SubsetConfigParser.SCOPE_KEY));
+      entry.checkKeys(List.of("token", "token_condition", SubsetConfigParser.SCOPE_KEY));
       entry.checkValuesPresent(tokenKeys);
       TableConfig table =
           new TableConfig(
