@@ -126,7 +126,9 @@ class RestoredTokensIT {
       Waits.waitUntilAsserted(
           () ->
               assertThat(
-                      Sql.queryBoolean(connection, "SELECT count(*) = 3 FROM rowship.settled_move"))
+                      Sql.queryBoolean(
+                          connection,
+                          "SELECT count(*) = 3 FROM rowship.office_move WHERE id IN (TABLE rowship.settled_move)"))
                   .isTrue());
     }
     cluster.cutLink("hub-1");
