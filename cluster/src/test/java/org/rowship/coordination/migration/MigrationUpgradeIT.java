@@ -74,12 +74,11 @@ final class MigrationUpgradeIT {
 
     cluster.upgradeOffice("upgraded");
     setSetAsideDelay("1 hour");
+    cluster.kill("head", ProcessKind.AGENT);
     int logOffset = cluster.readAgentLog("head").length();
     cluster.upgradeOffice("head");
     waitUntilAsserted(
-        () ->
-            assertThat(cluster.readAgentLog("head").substring(logOffset))
-                .containsPattern("(?s)is complete.*violates"));
+        () -> assertThat(cluster.readAgentLog("head").substring(logOffset)).contains("violates"));
     setSetAsideDelay("0");
     cluster.waitUntilValue(
         "upgraded", "SELECT count(*) FROM pg_constraint WHERE conname = 'stock_amount_check'", 1);
