@@ -72,3 +72,23 @@ Each run took 150 s at about 300 edits a second, on 4 cores of a host with a loa
 | 5 | 7, 3 | The default kinds, with shared labels | 24,373 | 0 |
 
 The seeds 298 and 231 were chosen because their plans destroy a hub's disk behind a cut link while its depot survives.
+
+## Why subsets are not released
+
+`UnreleasedFeature.SUBSETS` stays off, because the simulation still loses an edit in a case that is specific to subsets, and no fault run starts with an upgrade.
+[release-subsets.patch](experiments/release-subsets.patch) deletes the switch, and has the guide and the manual's other changes. It was landed by mistake as 7bedf99a, and reverted.
+[subset-benchmark.md](subset-benchmark.md) has the goals that are missed.
+
+What remains:
+
+1. The simulation loses an edit in 2 of 3,000 seeds (1054 and 1324), after a memory rollback and the restore of another office. Seed 1054 is specific to subsets. The omitted double fault above is not fixed either.
+2. The missed goals, and a measurement that full replication is no slower.
+3. No fault run starts with a rolling upgrade and then switches subsets on, or combines subsets with a promotion. `TortureIT` has no run with partial depots.
+4. The fault test does not check atomic visibility of scoped rows at a depot (the simulation does). After a row recovery it only compares a lost disk's scoped rows between offices.
+5. No planted fault for rule 4 or rule 6 (anti-entropy heals the latter; `RecoveredChangesTest` covers it). Rule 4's retention was checked once by a temporary test with a sleep, and has no permanent one.
+6. A first copy and `verify` scan the parent's scoped tables once for each partial depot; verify does so sequentially. An anti-entropy range of a small depot can make the parent scan a large range.
+7. Generated columns are not compared on partial links. A repair needs a second run for partial offices if the full ones differed.
+8. A promotion that is cancelled after its candidate has closed counters leaves the old head office's unheld rows to anti-entropy.
+9. Row recovery ends only when every active office answers. Suspended tokens wait for that end (the design: only for step 2).
+10. A returning retired office also hands over changes that a recovered row had replaced, so those can be false conflicts.
+11. `SubsetIT` (8 tests), `RowRecoveryIT` and `SubsetMembershipIT` took 170, 100 and 93 s under load; not timed on an idle host.

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
@@ -56,7 +57,10 @@ class SubsetIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(OFFICES, TABLES, SCHEMA).withSeed(SEED).withExpectedDamage();
+      new TestCluster(OFFICES, TABLES, SCHEMA)
+          .withSeed(SEED)
+          .withUnreleasedFeatures(UnreleasedFeature.SUBSETS)
+          .withExpectedDamage();
 
   @Test
   void depotGetsExactlyItsRowsOfSmallAndLargeTransactions() throws Exception {

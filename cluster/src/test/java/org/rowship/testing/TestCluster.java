@@ -3,6 +3,7 @@ package org.rowship.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -44,6 +45,7 @@ import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -94,6 +96,7 @@ public final class TestCluster
   private final Map<String, Path> officePostgresBins = new ConcurrentHashMap<>();
   private final List<String> agentJavaOptions = new ArrayList<>(PackagedJvm.OPTIONS);
   private String seed = "";
+  private String unreleasedFeatures;
   private boolean expectsDamage;
   private ReleasedVersion releasedVersion = ReleasedVersion.FORMAT_1;
   private Path directory;
@@ -135,6 +138,14 @@ public final class TestCluster
   public TestCluster withAgentJavaOption(String option) {
     agentJavaOptions.add(option);
     return this;
+  }
+
+  /**
+   * Enables the features in this JVM, the agents and the commands, from the start until the close.
+   */
+  public TestCluster withUnreleasedFeatures(UnreleasedFeature... features) {
+    unreleasedFeatures = Joiner.on(',').join(features);
+    return withAgentJavaOption("-D" + UnreleasedFeature.SETTING_NAME + "=" + unreleasedFeatures);
   }
 
   /** Without this, each test fails if anti-entropy has repaired a row or found one that differs. */
@@ -214,6 +225,9 @@ public final class TestCluster
 
   private TestCluster start(ThrowingSupplier<LocalCluster> creation) throws IOException {
     PackagedJvm.selectForChildProcesses();
+    if (unreleasedFeatures != null) {
+      System.setProperty(UnreleasedFeature.SETTING_NAME, unreleasedFeatures);
+    }
     directory = Files.createTempDirectory("rowship-test-");
     cleanup = ExitCleanup.register(this::destroyCluster);
     try {
@@ -487,6 +501,9 @@ public final class TestCluster
   public void close() throws IOException {
     if (cleanup != null) {
       cleanup.runNow();
+    }
+    if (unreleasedFeatures != null) {
+      System.clearProperty(UnreleasedFeature.SETTING_NAME);
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -17,9 +18,10 @@ final class SubsetDisplayIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-          OFFICES,
-          "shipment: {scope: [from_site, to_site]}",
-          "CREATE TABLE shipment (id int UNIQUE, from_site int, to_site int, PRIMARY KEY (id, from_site, to_site))");
+              OFFICES,
+              "shipment: {scope: [from_site, to_site]}",
+              "CREATE TABLE shipment (id int UNIQUE, from_site int, to_site int, PRIMARY KEY (id, from_site, to_site))")
+          .withUnreleasedFeatures(UnreleasedFeature.SUBSETS);
 
   @RegisterExtension final ConsoleExtension console = new ConsoleExtension();
 

@@ -14,6 +14,7 @@ import org.rowship.cluster.TableDigests;
 import org.rowship.core.subset.Subscription;
 import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.testing.DjangoProject;
 import org.rowship.testing.TestCluster;
 
@@ -89,9 +90,10 @@ final class DjangoSubsetIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-          "head: {id: 1}\ndepot: {id: 2, parent: head, subscription: [10, A]}",
-          "item: {}",
-          "CREATE TABLE item (id int PRIMARY KEY)");
+              "head: {id: 1}\ndepot: {id: 2, parent: head, subscription: [10, A]}",
+              "item: {}",
+              "CREATE TABLE item (id int PRIMARY KEY)")
+          .withUnreleasedFeatures(UnreleasedFeature.SUBSETS);
 
   @TempDir Path directory;
 

@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 
@@ -30,9 +32,15 @@ final class SubsetScenarioIT {
 
   @TempDir Path directory;
 
+  @BeforeEach
+  void enableSubsets() {
+    System.setProperty(UnreleasedFeature.SETTING_NAME, "SUBSETS");
+  }
+
   @AfterEach
   void destroyCluster() throws IOException {
     LocalCluster.destroyIfPresent(directory);
+    System.clearProperty(UnreleasedFeature.SETTING_NAME);
   }
 
   @Test

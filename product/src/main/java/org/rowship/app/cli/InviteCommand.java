@@ -23,6 +23,7 @@ import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.task.Deadline;
 import org.rowship.storage.catalog.SubscriptionChecks;
 import picocli.CommandLine.Command;
@@ -39,7 +40,6 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  rowship office invite depot-1 --output depot-1.invitation",
       "  rowship office invite depot-34 --id 41 --parent hub-2",
-      "  rowship office invite depot-35 --id 42 --parent hub-2 --subscription 10,11",
       "  rowship office invite --config network.yaml --output invitations"
     })
 final class InviteCommand extends ReportCommand {
@@ -71,6 +71,7 @@ final class InviteCommand extends ReportCommand {
       names = "--subscription",
       paramLabel = "VALUE",
       split = ",",
+      hidden = true,
       description =
           "The scope values whose rows a new office holds. They never change. Default: all rows.")
   private @Nullable List<String> subscriptionValues;
@@ -188,6 +189,7 @@ final class InviteCommand extends ReportCommand {
     if (subscriptionValues == null) {
       return null;
     }
+    UnreleasedFeature.SUBSETS.checkOption("--subscription");
     if (subscriptionValues.isEmpty()) {
       throw new IllegalArgumentException(
           "--subscription has no value; list values like 10,11, or omit it for a full office");

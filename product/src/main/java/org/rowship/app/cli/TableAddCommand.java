@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.migration.SchemaChange;
 import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,11 +21,7 @@ import picocli.CommandLine.Parameters;
       "Starts to replicate tables that exist at every office. Run it at the head office.",
       "Each office's existing rows replicate as its inserts."
     },
-    footer = {
-      "  rowship table add invoice invoice_line",
-      "  rowship table add tariff --token",
-      "  rowship table add shipment scan --scope from_site,to_site"
-    })
+    footer = {"  rowship table add invoice invoice_line", "  rowship table add tariff --token"})
 final class TableAddCommand implements Callable<Integer> {
   @Mixin private MigrationOptions migration;
   @Mixin private FixScriptOption fixScript;
@@ -45,6 +42,7 @@ final class TableAddCommand implements Callable<Integer> {
       names = "--scope",
       paramLabel = "COLUMN",
       split = ",",
+      hidden = true,
       description =
           "The columns by which offices subscribe to the rows. With --dry-run, prints the script that puts them into the keys. Default: each office holds all rows.")
   private @Nullable List<String> scopeColumns;
@@ -68,6 +66,7 @@ final class TableAddCommand implements Callable<Integer> {
     if (scopeColumns == null) {
       return ScopeConfig.NONE;
     }
+    UnreleasedFeature.SUBSETS.checkOption("--scope");
     if (scopeColumns.isEmpty() || scopeColumns.stream().anyMatch(String::isBlank)) {
       throw new IllegalArgumentException(
           "--scope has an empty name; list columns like from_site,to_site, or omit it for a shared table");

@@ -53,8 +53,7 @@ final class NetworkConfigParser {
     YamlMapping entry = getOfficeEntry(officeEntries, name);
     List<String> keys = new ArrayList<>(List.of("id", "parent", "address", "database"));
     keys.addAll(FallbackEntries.getKeys());
-    keys.add(SubsetConfigParser.SUBSCRIPTION_KEY);
-    entry.checkKeys(keys);
+    entry.checkKeys(SubsetConfigParser.addKey(keys, SubsetConfigParser.SUBSCRIPTION_KEY));
     String parent = entry.findString("parent");
     if (parent != null && !officeEntries.getKeys().contains(parent)) {
       throw entry.createError(
@@ -103,7 +102,7 @@ final class NetworkConfigParser {
     for (String name : tableEntries.getKeys()) {
       YamlMapping entry = tableEntries.getMapping(name, "table '" + name + "'");
       List<String> tokenKeys = List.of("token", "token_condition");
-      entry.checkKeys(List.of("token", "token_condition", SubsetConfigParser.SCOPE_KEY));
+      entry.checkKeys(SubsetConfigParser.addKey(tokenKeys, SubsetConfigParser.SCOPE_KEY));
       entry.checkValuesPresent(tokenKeys);
       TableConfig table =
           new TableConfig(
