@@ -13,6 +13,7 @@ import org.rowship.core.route.Route;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ActiveSettings;
+import org.rowship.platform.database.Sql;
 import org.rowship.replication.progress.HeadProgress;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
@@ -111,6 +112,10 @@ final class LogWiring {
           Map<Integer, VersionVector> idleFlushed = getIdleVersionVectors(office, neighborIds);
           if (office.subscription.isPartial() && !neighborIds.contains(topology.getHead().id())) {
             idleFlushed.putIfAbsent(topology.getHead().id(), headProgress.getVersionVector());
+          }
+          if (Sql.queryBoolean(connection, "SELECT rowship.is_retired()")) {
+            // Other offices store its late edits under derived IDs, and would never state these.
+            idleFlushed.clear();
           }
           retention.run(connection, neighborIds, topology::isPartial, idleFlushed);
         });
