@@ -41,6 +41,10 @@ and *witness* for history sample.
 - [Old peers and close reasons](oldest-peer-and-close-reasons.md): releases before 0.3.0 are refused, and TLS negotiates typed reasons.
 - [Withheld segments](withheld-segments.md): intact segments behind a damaged one are kept.
 - [Row subsets](subsets.md): how partial offices are filtered, compared and recovered from.
+- [The cost of row subsets](subset-benchmark.md): bytes, disk and CPU of a partial depot and its hub.
+- [Converting tables to scopes](subset-conversion.md): the printed script, and what Django needs.
+- [Failover routes](failover-routes.md): how an office chooses and follows a route, and the measured stalls.
+- [Fallbacks](fallback-membership.md): where they are stored, and what they mean for token recovery and retention.
 
 ## Apply and snapshot transfers
 
@@ -96,6 +100,7 @@ and *witness* for history sample.
 - [Undecided rows](undecided-rows.md): `verify` counts what it cannot compare.
 - [Absent bases](absent-bases.md): a key that was changed behind the triggers is not spread.
 - [Promotion](promotion.md): a fence and one commit replace a destroyed head office.
+- [Simulated loss detection](simulated-loss-detection.md): the simulation runs the decisions of loss detection and `office recover`.
 
 ## Set-up and operations
 
@@ -114,6 +119,7 @@ and *witness* for history sample.
 - [Constraint names](migration-constraint-names.md): each office uses the head office's names.
 - [Active settings](active-settings.md): the server is asked for what it has loaded.
 - [Adding and removing tables](table-add-and-remove.md): a removal drains the table, and rows are published only with a proof.
+- [The upgrade to format 3](upgrade-format-3.md): why a fix in SQL needs a new format.
 - [State of earlier releases](state-of-earlier-releases.md): what the upgrade can repair.
 - [Direct DDL of migration tools](migration-tool-ddl.md): why the head office refuses it.
 - [Retired and uninstalled offices](uninstall-and-retired-wait.md): what `wait` and the agent do there.
