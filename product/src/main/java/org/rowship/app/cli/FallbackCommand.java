@@ -1,5 +1,7 @@
 package org.rowship.app.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -54,6 +56,8 @@ final class FallbackCommand extends ReportCommand {
       if (becomesStandby || endsStandby) {
         return editor.setStandby(officeName, becomesStandby);
       }
+      checkArgument(
+          names == null || !names.isEmpty(), "--to names no office; use --none to turn failover off");
       return editor.setFallbacks(officeName, isDefault ? null : hasNone ? List.of() : names);
     }
   }
