@@ -345,3 +345,4 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T5](bug-T5-reboot-with-offline-depot.md): a rebooted hub's tokens waited for an offline depot.
 - [Comparison during a migration](bug-comparison-during-migration.md): anti-entropy read the new columns through an old snapshot.
 - [One port for two listeners](join-port-collision.md): a new office never connected.
+- [L20](bug-L20-compound-faults.md): a rollback beside moves or several restores, and the markers that would close it (open).

@@ -64,7 +64,7 @@ transaction and for as long as any backup exists.
 
 The same argument covers a move. An office that has shipped x to one neighbor cannot tell whether a moved office's x came by that path or from a first
 history. There Rowship accepts the claim, because a false conflict at each failover would need no fault at all. That is a choice, and so is the limit of
-one restored office: staging more would close both, at the price above.
+one restored office: staging more would close both, at the price above. (Measured later, it does not: see [bug-L20-compound-faults.md](bug-L20-compound-faults.md).)
 
 ## Cost
 

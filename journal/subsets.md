@@ -92,3 +92,5 @@ What remains:
 9. Row recovery ends only when every active office answers. Suspended tokens wait for that end (the design: only for step 2).
 10. A returning retired office also hands over changes that a recovered row had replaced, so those can be false conflicts.
 11. `SubsetIT` (8 tests), `RowRecoveryIT` and `SubsetMembershipIT` took 170, 100 and 93 s under load; not timed on an idle host.
+
+A review also read that `Promotions.applyToTopology` drops the subscription of an office that `--without` names. That was not followed up.
