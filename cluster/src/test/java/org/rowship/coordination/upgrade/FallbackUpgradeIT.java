@@ -28,7 +28,9 @@ class FallbackUpgradeIT {
           .runCommand("office", "fallback", "hub-1", "--to", "hub-2")
           .assertFailure(
               "fallbacks need release 0.4.0 at every office; upgrade, join or retire hub-2");
-      cluster.runCommand("office", "fallback", "hub-1", "--to", ",").assertFailure("--to names no office");
+      cluster
+          .runCommand("office", "fallback", "hub-1", "--to", ",")
+          .assertFailure("--to names no office");
       assertThat(cluster.queryLong("head", COUNT_ROWS)).isZero();
 
       cluster.upgradeOffice("hub-2");

@@ -57,7 +57,8 @@ final class FallbackCommand extends ReportCommand {
         return editor.setStandby(officeName, becomesStandby);
       }
       checkArgument(
-          names == null || !names.isEmpty(), "--to names no office; use --none to turn failover off");
+          names == null || !names.isEmpty(),
+          "--to names no office; use --none to turn failover off");
       return editor.setFallbacks(officeName, isDefault ? null : hasNone ? List.of() : names);
     }
   }
