@@ -30,7 +30,8 @@ from an office that had the same history and had become the request's peer by a 
 ## Two smaller fixes, not landed
 
 They are in [crossing-moves.patch](experiments/crossing-moves.patch), which the markers' patch follows. `OfficeMove.crossesLink` was written before failover, and takes the
-sides from the configured tree. If the peer is a fallback, no move counts as crossing, which could bring M1's false conflicts back. That was read and not run. Check it first.
+sides from the configured tree. If the peer is a fallback, no move counts as crossing, which could bring M1's false conflicts back. That was read and not run. With the patch, seed 176 of `SimulationTest`
+has a false conflict, and passes if `crossesLink` always returns true; that was not traced. The second fix, which closes C335, does not need the first.
 
 - **Any move suspended the checks of every link**, until that link's peer had acknowledged it. With 250 offices, a depot that is offline for days would nearly always have such a move pending.
   If a moved office and both its parents are on one side of a link, that link has stayed the only path between its sides. So only the other moves count (`OfficeMove.crossesLink`).
