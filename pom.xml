@@ -119,6 +119,7 @@
           <skip>${skipJvmTests}</skip>
           <!-- The simulation takes as long as all other unit tests together. -->
           <forkCount>2</forkCount>
+          <argLine>-Xmx6g</argLine>
           <systemPropertyVariables>
             <!-- It applies only to classes that are annotated with @Execution(CONCURRENT). -->
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>

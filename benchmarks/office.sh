@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Runs one office for `rowship bench --hosts` on this host, as root. The server trusts the local network.
-# Usage: office.sh start|stop INDEX DIRECTORY INPUT_DIRECTORY
+# Usage: office.sh start|stop|kill|pause|pause-database|resume|promote INDEX DIRECTORY INPUT_DIRECTORY
 # INDEX is the host's position in --hosts, from 0, and INPUT_DIRECTORY is a copy of --write-files.
 # "start" creates what is missing and starts what is not running. Logs go to LOG_DIRECTORY.
+# The actions after "stop" are the faults of `rowship bench failover`, and their repairs.
 # ROWSHIP selects the release, POSTGRES_BIN the server's programs. BANDWIDTH_MBIT_S caps the link to the parent.
 set -euo pipefail
 action=$1 index=$2 directory=$3 input_directory=$4
@@ -26,11 +27,33 @@ set_up_office() {
   fi
 }
 
-if [[ $action == stop ]]; then
-  if is_agent_running; then kill -9 "$(cat "$directory/agent.pid")"; fi
-  run_pg_ctl stop
-  exit
-fi
+signal_agent() { if is_agent_running; then kill "-$1" "$(cat "$directory/agent.pid")"; fi; }
+
+# The postmaster is suspended first, so that it starts no further backend.
+signal_database() {
+  local postmaster_pid process_ids
+  postmaster_pid=$(head -1 "$directory/postgres/postmaster.pid")
+  kill -STOP "$postmaster_pid"
+  read -r -a process_ids <<<"$(cat "/proc/$postmaster_pid/task/$postmaster_pid/children")"
+  kill "-$1" "${process_ids[@]}" "$postmaster_pid"
+}
+
+promote_office() {
+  psql -q -c 'INSERT INTO promotion_start DEFAULT VALUES' "$ROWSHIP_DATABASE"
+  "$rowship" office promote --old-head-destroyed --ca "$input_directory/ca"
+}
+
+case $action in
+  start) ;;
+  stop) signal_agent KILL; run_pg_ctl stop ;;
+  kill) signal_agent KILL; signal_database KILL ;;
+  pause) signal_agent STOP; signal_database STOP ;;
+  pause-database) signal_database STOP ;;
+  resume) signal_database CONT; signal_agent CONT ;;
+  promote) promote_office ;;
+  *) echo "office.sh: unknown action '$action'; see the usage in this file" >&2; exit 2 ;;
+esac
+[[ $action == start ]] || exit 0
 
 if [[ ! -e $directory/postgres ]]; then
   install -d -m 755 "$directory"

@@ -27,6 +27,11 @@ groups:
         for: 12h
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.office }} has been cut off from its parent for 12 hours"}
+      - alert: RowshipLinkTooSlow
+        expr: max by (office, direction) (rowship_link_too_slow) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The link of {{ $labels.office }} is too slow for the edit rate; rowship status names the speed that it needs"}
       - alert: RowshipOnFallback
         expr: max by (office) (rowship_office_on_fallback) == 1
         for: 30m

@@ -19,6 +19,7 @@ and *witness* for history sample.
 - [Outbox recovery](outbox-recovery.md): without a slot, commit timestamps give the order.
 - [Restamped rows](restamp.md): a row that is stamped twice keeps its constraint checks.
 - [Write cost](write-cost.md): triggers are tuned by instruction counts, because timings hid each small gain.
+- [Trigger cost](trigger-cost.md): what the triggers' checks cost, and how much of it was won back.
 - [Sequence modes](sequence-modes.md): four declared modes replace guessing who calls a sequence.
 - [Stale keys](stale-keys.md): each database start is treated as a restore.
 - [Limits of application SQL](application-limits.md): wide keys, natural joins, key locks, returned versions and `lastval()`.
@@ -40,9 +41,15 @@ and *witness* for history sample.
 - [Change kinds](change-kinds.md): a skippable frame carries them, which 0.3.0 ignores.
 - [Old peers and close reasons](oldest-peer-and-close-reasons.md): releases before 0.3.0 are refused, and TLS negotiates typed reasons.
 - [Withheld segments](withheld-segments.md): intact segments behind a damaged one are kept.
+- [Thin links](thin-links.md): when a link is thin, how it stays full, and the bytes beside row values.
+- [Column deltas](column-deltas.md): how the sender knows the changed columns, misses, checksums, and encoding once at a hub.
+- [Net effect](net-effect.md): why a thin link carries every version of a busy row, and the codec that makes that cheap.
+- [Latency in a catch-up](catch-up-latency.md): what slow commits and live edits wait for, the backlog's throttle, and the highest edit rate.
 - [Row subsets](subsets.md): how partial offices are filtered, compared and recovered from.
 - [The cost of row subsets](subset-benchmark.md): bytes, disk and CPU of a partial depot and its hub.
+- [A hub's CPU and memory](hub-cpu.md): one read of a backlog for many depots, the read-ahead among 250 origins, and relayed batches.
 - [Converting tables to scopes](subset-conversion.md): the printed script, and what Django needs.
+- [Many offices](many-offices.md): heap profiles, and the costs that grew with the square of the offices.
 - [Failover routes](failover-routes.md): how an office chooses and follows a route, and the measured stalls.
 - [Fallbacks](fallback-membership.md): where they are stored, and what they mean for token recovery and retention.
 
@@ -60,6 +67,8 @@ and *witness* for history sample.
 - [Replay on four cores](replay-four-cores.md): what bounds a catch-up of the heavy workload, and why its goal is missed.
 - [Replay tuning](replay-tuning.md): a backlog gets one connection for each core, but no larger batches.
 - [Replay limits](replay-limits.md): larger buffers, a heap that follows the host, and where each remaining core-second goes.
+- [Replay and cores](replay-cores.md): what bounds a catch-up's CPU on 4 and on 32 cores.
+- [Long values](long-values.md): an applied update keeps an unchanged long value.
 - [Server settings](server-settings.md): set-up sizes the buffers and the write-ahead log for a catch-up.
 - [Waits for bases and writers](waits-for-bases-and-writers.md): two shortened waits gave wrong answers.
 - [Older snapshots](older-snapshots.md): rewritten rows are frozen for readers that began earlier.
@@ -107,6 +116,8 @@ and *witness* for history sample.
 - [Set-up](set-up.md): one run lists every obstacle with its fix, and `join` fetches the current schema.
 - [Database roles](database-roles.md): the agent is no superuser, because it runs the code of tables' owners.
 - [Enrolment](enrolment.md): an invitation is a single-use certificate with its own key.
+- [A first copy as a file](first-copy-file.md): the file holds only the chunks of a snapshot that the parent stores.
+- [Inviting and watching 250 offices](large-network-operation.md): a repeatable invitation, and a folded status.
 - [Schema changes](schema-changes.md): migrations travel as control messages, and earlier changes are converted on arrival.
 - [Migration cost and waits](migration-cost-and-waits.md): a migration visits only its own tables, and cannot deadlock with a snapshot.
 - [Upgrades](upgrade.md): one set of scripts installs and upgrades, and two releases replicate with each other.
@@ -118,14 +129,19 @@ and *witness* for history sample.
 - [Statements of a migration](migration-statements.md): a list of accepted statements, and blocks that run only at the head office.
 - [Constraint names](migration-constraint-names.md): each office uses the head office's names.
 - [Active settings](active-settings.md): the server is asked for what it has loaded.
+- [Expiring a partition](partition-expiry.md): a growing set of keys replaces the tombstones, and late edits are saved outside the lock.
+- [Packed tombstones](packed-tombstones.md): 4 to 32 bytes a key in an experiment, and why they were not built.
 - [Adding and removing tables](table-add-and-remove.md): a removal drains the table, and rows are published only with a proof.
 - [The upgrade to format 3](upgrade-format-3.md): why a fix in SQL needs a new format.
 - [State of earlier releases](state-of-earlier-releases.md): what the upgrade can repair.
+- [Concurrent indexes](concurrent-indexes.md): the head office builds before the migration, and the other offices after it.
+- [One-way tables](one-way-tables.md): a change is judged by the list of writers of its schema version.
 - [Direct DDL of migration tools](migration-tool-ddl.md): why the head office refuses it.
 - [Retired and uninstalled offices](uninstall-and-retired-wait.md): what `wait` and the agent do there.
 
 ## Measurements and reviews
 
+- [Where the time goes](where-the-time-goes.md): the main job on 40 and 250 hosts, beside its limit.
 - [Baseline](baseline.md): the first version that ran the 40-office demo.
 - [Full scale](full-scale.md): the roofline and the runs of a catch-up on 40 hosts.
 - [Layers and code size](code-size.md): a test enforces the layers, and a search for redundancy found little.
@@ -135,6 +151,7 @@ and *witness* for history sample.
 - [Operations review](operations-review.md): faults in migrations, constraints and verification.
 - [Speed review](speed-review.md): faults that the asynchronous log and pipelining had introduced.
 - [Unflushed state](unflushed-state.md): reports that a crash could have made untrue.
+- [Final check of 0.4.0](final-check-0.4.0.md): histories with all features, and what did not run.
 - [Final review of 0.1.0](final-review.md): faults in that release's last changes.
 - [History checks in the simulation](history-simulation.md): what running them there found.
 - [Earlier figures](earlier-figures.md): the measurements of 0.2.0 and 0.3.0, with 40 offices and against native replication.
@@ -345,4 +362,5 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T5](bug-T5-reboot-with-offline-depot.md): a rebooted hub's tokens waited for an offline depot.
 - [Comparison during a migration](bug-comparison-during-migration.md): anti-entropy read the new columns through an old snapshot.
 - [One port for two listeners](join-port-collision.md): a new office never connected.
-- [L20](bug-L20-compound-faults.md): a rollback beside moves or several restores, and the markers that would close it (open).
+- [C346](bug-C346-false-disputes.md): disputes and false conflicts without a rollback.
+- [L20](bug-L20-compound-faults.md): a rollback beside moves or several restores, the markers that find it, and what remains open.

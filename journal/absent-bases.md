@@ -62,3 +62,12 @@ would carry one version vector for each table.
   earlier releases have lost, which the upgrade relies on.
 - If the row's own ID is unproven or hidden by a restore, another office is expected to lack it. Withholding it would leave each restore to an operator, to guard
   against a superuser's change of that very row at the same time.
+
+## Reused IDs after a dispute
+
+`MarkerIT` failed in 2 of 3 runs on a loaded machine, with copies that differed for good. A merged snapshot had recorded a reused ID as a possibly absent base. The exemption for unproven IDs lasted only as long as
+the dispute's request, so if the dispute ended before a comparison, neither history's row was ever delivered. With the periodic comparison turned off, the test failed in its one run, and it now runs that way.
+
+- An office now keeps the IDs of each published dispute, and they stay exempt. Passing them in the follow-up request as doubtful claims was rejected by reading: snapshots would then keep replaced ancestors as losers.
+- A repair did not report a delivered ID to the other neighbors if another repaired key had the same ID. It now compares by key.
+- By reading, the follow-up comparison could skip a row whose published loser was in transit. It now waits for the publication.

@@ -27,7 +27,7 @@ In the traced runs with several restores, the link on which the histories met wa
 and they crossed in snapshots. No handshake ever saw both. Crossing deliveries are also normal after a plain move or restore, so they are no evidence. In other runs, a staged row was dropped because a sample "proved" it,
 from an office that had the same history and had become the request's peer by a move.
 
-## Two smaller fixes, not landed
+## Two smaller fixes, of which the second has landed
 
 They are in [crossing-moves.patch](experiments/crossing-moves.patch), which the markers' patch follows. `OfficeMove.crossesLink` was written before failover, and takes the
 sides from the configured tree. If the peer is a fallback, no move counts as crossing, which could bring M1's false conflicts back. That was read and not run. With the patch, seed 176 of `SimulationTest`
@@ -39,10 +39,9 @@ has a false conflict, and passes if `crossesLink` always returns true; that was 
   from the hello, and takes the copy from its first remaining neighbor. A first attempt used the stored tree, passed the simulation, and failed
   `HaltIT.takesItsCopyFromTheParentIfTheHaltingChildHasMoved`. A neighbor that is only offline is still awaited, because a copy with the second history would leave the first unprotected.
 
-## Markers: built, not landed
+## Markers: the first version
 
-[history-markers.patch](experiments/history-markers.patch) has the code, the tests and the manual. Apply it with `git apply --reject`: a few hunks in `RollbackInjector` and the manual need merging by hand.
-The section "Next step" says why it is not landed.
+Commit 94058309 has it as `journal/experiments/history-markers.patch`. "Next step" says why it did not land, and "Markers: the landed version" what changed.
 
 Two offices that hold one ID from different paths must decide whether they hold one change. A memory snapshot copies every secret, so only bits that were drawn after it differ: edit times, or a nonce of a later handshake.
 One office can lag by any amount, and the fork can be just before its end. So the other needs a record for each point at which a fork can leave its office. Those points are the handshakes, because a rollback breaks all links.
@@ -104,3 +103,58 @@ With the patch, the three simulations passed all their promises on 1,000 seeds e
 | Count what was sent, not what was acknowledged, as safe | A resumed agent sends the second history into its dead links for 15 s |
 | Detect the resume by the time that the machine has missed | A pause or a clock step looks the same, and a reboot hides it. The only safe reaction is a halt |
 | A running hash with checkpoints | The changes after a lagging office's last checkpoint stay unproven |
+
+## Markers: the landed version
+
+`crossesLink` is dropped: markers check every link regardless of moves. The first version had passed 200 `ROLLBACK` seeds of each simulation. With 2,000 of each (seeds 1,000 to 10,999), and with
+emptied offices beside partial ones, 14 of the 6,000 runs failed. Each row is one cause.
+
+| Failure | Change |
+|---|---|
+| A change in transit met its marker, and the link closed (6 of 100 runs of `moveRepeatsNoHandshake`) | The link defers that frame and the later ones until the peer confirms the marker. A marker that a received snapshot covers waits up to 10 s for the merge |
+| 8 runs: a partial office halted its parent, which then took the second history from a full neighbor. The parent staged its version, and its marker omitted the staged IDs, so the partial office staged nothing | An own marker omits staged IDs only if this database has written them. Omitting none made a false conflict after a plain restore (`RebuiltParentHistoryIT`) |
+| 2 runs: no dispute, because the handshake had staged the IDs. An office with the same history then "proved" the copies | That exception holds only if the peer's hello had them, and the author of a relayed change proves nothing. Disputing all relayed changes instead listed replaced ancestors (`RestoredParentHistoryIT`) |
+| 3 runs were stuck: the neighbor that should give the first copy was empty itself | The next full neighbor with rows replaces it (`FirstCopySource`), which also closes C335 |
+| 1 later run: a dispute lost its IDs at an office with the same version, before a move put the other version behind it | A dispute keeps the IDs that an office proves |
+| 3 later runs were stuck, and 2 overflowed the stack: a rolled-back head office had two trees | Faults of the model, which identified a move by its change ID and had no periodic comparison. The lost edits are checked before that comparison |
+| By reading: an office without rows knows no outdated office, and created a marker beside 0.3.0 | It creates its marker after the first copy |
+| By reading: with over 256 markers, a confirmation could precede the dispute | It waits for the queue to be empty |
+
+**Moves without any failure.** A repeated handshake was not new: without markers, 3 of 400 seeds had one, when the new parent had unacknowledged changes from a snapshot. The markers' round trip made that 7 of 400, and
+2 had a false conflict. After a move, the handshake now leaves such changes to the marker, whose samples had stopped after 1 MiB of log and now cover 64 segments. 1 of 600 seeds then repeated a handshake, in a first copy before the
+moves, and none had a false conflict. A dispute scans all tables, so a marker also names the gaps of its sampled segments; a gap at the end of a segment had caused one. Large transactions in transit can still cause one.
+
+**Cost.** A connection adds two markers, which travel like two edits: each link carries each once. Links that open together share one marker. A hello has about 12 bytes for each office. Samples leave a marker with the IDs that they prove.
+Markers are never deleted. That needs the knowledge that all offices have one, which expiring tombstones needs too. Deleting by age would reopen the loss for an office that is offline for longer.
+
+### The four remaining cases
+
+1. **A snapshot as proof of a live link: closed.** An office now creates a marker after it has read a snapshot, and before it sends it. If the memory snapshot precedes that marker, the marker is of the second history and names
+   the reused IDs. If it follows, the snapshot's changes precede the fork.
+2. **An office runs 0.3.0: a limit.** That program accepts a change or drops it as known by its ID alone, and forwards no new message. If the two histories meet there, no code of a later release runs.
+3. **The disk with the staged copy is lost: a limit.** When the histories meet, the last holder of one version may be a single office, which no design can prevent. Keeping all other holders from replacing their rows until the
+   conflict has a second copy would stop their replication while that office is offline. Letting each holder stage would list each edit up to 250 times, and still lose it with the last of those disks. The window lasts until the other
+   marker's creator answers, and the guarantee in it is that of an unshipped edit.
+4. **A successor without its base: open, and still L20.** The simulation showed it in 1 of 6,000 runs: the first edit was destroyed with two disks, a third office had its successor, and took the second edit for that successor's base.
+   The checker exempts exactly those IDs, unless `-Drowship.simulation.l20=true`. It is no limit, because some bits of the base's edit time in each change and in `missing_base` would decide it. That changes capture, the codecs and both apply paths.
+   Disputing each missing base when a marker is learned is cheaper, but misses successors that are logged and not applied, and makes a false conflict when a failover lets a successor overtake its base.
+
+The no-marker path, which a network with 0.3.0 uses, has its own simulation runs now, with one restore and no move. It loses an edit for seed 2424, which is case 2.
+
+## Designs for the successor without its base
+
+None is built, and each was judged by reading. So L20 stays a known issue, and is no limit: the first design would remove it.
+
+| Design | Obstacle |
+|---|---|
+| About 12 bits of the base's edit time in each change with a foreign base. The outbox's `base_counter` has the room | It touches capture, both codecs, net effects, the fast and the slow path, `missing_base`, snapshots and table exchanges. Only a mismatch makes a conflict, so it is the design to build |
+| Those bits as the low bits of the successor's own edit time, at no cost in bytes | Token transfers, merges and backfills set that time, and changes of 0.3.0 lack the bits, so each change needs a flag. Apply changes as much as above |
+| Never ship a change before its base | The markers would then suffice. But one live edit of a row from a backlog would stop its channel until that backlog has crossed the link |
+| Send a sample of each channel that the peer still lacks, and treat those IDs as held | The receiver must store it before the successor, which is one more commit for each round of a catch-up |
+| Dispute missing bases, and ask the successor's author | It must decode all unapplied segments for each marker. A failover beside a restore of that author makes a false conflict, and is far more likely than the loss |
+
+**Markers stay.** A marker whose changes a later one also names could be deleted, which would bound an idle link that keeps reconnecting. But a hello's digest is the count and XOR of all markers, so offices that delete
+at different times would send each other all of them at each connection. Dropping only the samples of old markers makes false conflicts at an office that returns after a long time.
+
+**The open conflict of `HubRollbackIT` stays.** Its edit was replaced by a successor of the same history. A holder that gets a dispute cannot tell that from a successor of the other history, because a base is only an ID.
+The fingerprint of the base would decide this too.

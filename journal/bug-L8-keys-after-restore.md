@@ -14,6 +14,17 @@ and two runs of n keys overlap with a probability of n in 2^36. Sequences with a
 A stored offset to the clock fails if the backup precedes the first call after the clock's correction. A random jump at each start
 would use up the keys in a crash loop.
 
+## A counter that follows a natural key
+
+After a restore, `KeyCounter` raises each counter to the highest stored key of its range, plus a margin. If that key is the application's own and above
+the clock, each restore of a backup from before the raise continued from the same value (L390). The keys in between were repeated until
+their rows came back, and always if they were in an internal table or a later column, which `KeyCounter` does not probe. The ranged sequences had the same fault.
+
+The margin now has a random part, as large as the jump after a clock has gone back: below 2^36 for `next_key()`, and 2^33 for a sequence. Two runs of n keys overlap with a
+probability of about 2n in that bound. A crash loop uses up no keys, because a counter is raised only while it is not above the stored key.
+
+`RestoredKeysIT.countersThatFollowANaturalKeyGiveNewKeysAfterEachRestore` found duplicates in both ranges without the fix.
+
 ## `nextval` before the agent has started
 
 Only the agent advanced the sequences with a range. `nextval` cannot be intercepted, so the stamp trigger checks the inserted key.

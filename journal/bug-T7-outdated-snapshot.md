@@ -24,3 +24,10 @@ unchanged table of 200,000, instead of 393,852; the remaining reader was not ide
 
 **Still open.** The neighbors wait for the hub's merge. Relaying small snapshots while they arrive was not tried.
 The case `snapshot_behind_hub_merge` blocks that merge with a lock: the depot gets a snapshot of 200,000 rows meanwhile, but not one of 20,000.
+
+## Every snapshot is relayed
+
+**Fix.** The threshold of 100,000 rows is deleted, and so is the condition that the neighbor can exchange its tables. A neighbor that lacks the
+changes needs a snapshot in any case, because the hub's merge raises its log start. The simulation already ran without the threshold.
+
+**Test.** `SnapshotRelayIT` replaces the case. The gain on 40 offices was not measured.

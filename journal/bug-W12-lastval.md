@@ -13,6 +13,20 @@ had written over 1,024 rows.
 
 **Cost.** A privilege check for each row of a large transaction, and two more sequence calls for those roles; not measured.
 
+## A write failed while the session's last sequence was dropped
+
+**How it showed.** In `TortureIT`, 16 ms before an upgrade from 0.3.0 ended, a write got `XX000`, "could not open relation with OID 16601".
+
+**Wrong guess.** That a trigger of 0.3.0 was still running. None can be: the upgrade replaces each table's triggers under a lock that excludes writers, and drops their objects afterwards.
+
+**Cause.** The OID was that of `block_offset`, from which the old trigger had made the session's last draw. The new trigger's `lastval()` checks that this
+sequence exists, waits for the lock of `DROP SEQUENCE`, and then cannot open it. The drop of an application's own sequence had the same effect.
+
+**Fix.** Both handlers around `lastval()` also catch `internal_error`. The second call finds no sequence, which was already handled. Any other such error of a draw is raised
+by its one retry. The write still waits for the dropping transaction. Keeping `block_offset` would have fixed only the upgrade.
+
+**Test.** `CaptureSessionIT.writeSurvivesAConcurrentDropOfTheSessionsLastSequence` gave the same error in the same line of the trigger.
+
 ## `RETURNING _version` was too low
 
 **Cause.** Most inserts skip the lookup of their key's tombstone, and capture corrects the version afterwards.

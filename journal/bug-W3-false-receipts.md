@@ -24,3 +24,10 @@ A transaction whose write to a replicated table matched no row is refused too.
 - **Fix.** Without an agent, the wait flushes the WAL. PostgreSQL 17 has an argument of `pg_logical_emit_message` for that. In earlier versions it truncates a
   new file of an empty table and rolls back, which a read-only transaction cannot do. `pg_switch_wal` would let any role use 16 MB for each call.
 - **Test.** `ReceiptIT.headOfficeWithoutAnAgentConfirmsBesideAnOpenTransaction`.
+
+## The wait rejected its own receipt
+
+- **How it showed.** During a crash or a restart, `wait_until_reached` raised `22023`.
+- **Cause.** Found by reading: without a checkpointer the crash epoch is null, and `concat_ws` omits a null, so the receipt had three parts.
+- **Fix.** Such a receipt gets an epoch that nothing confirms, so the result is null, as for any restart before a confirmation. The agent confirms nothing until it has read an epoch.
+- **Test.** `ReceiptIT.waitWithoutACheckpointerReturnsNull` replaces the function that reads the epoch, because the real interval is too short to hit on purpose.

@@ -8,3 +8,10 @@
 - **Test.** `PortRangeTest.searchNeverBindsAReservedPort` binds a reserved port while another thread searches. Without the
   fix it failed within 0.2 s.
 - **Cost.** None.
+
+## A second cause: two lock files
+
+The lock file was in `java.io.tmpdir`. `bin/run-tests` gives the test JVMs their own temporary directory, but the commands that they start keep
+`/tmp`. So `cluster up` and `cluster add` searched the same ports without seeing the tests' reservations. It was found by reading, after two lock
+files had appeared in one run. The file is now always in `/tmp`, and each fault test reserves its ports for its whole run.
+`PortRangeTest.reservationHoldsForAProcessWithAnotherTemporaryDirectory` fails without the fix.

@@ -46,3 +46,16 @@ Key changes of partitioned tables make two more upserts each, which were not mea
 
 **Tests.** `ApplicationConflictIT.divergingKeyChangesStayOpen` and `snapshotKeepsTheNewKeys`, `TokenGateTest`, `TokenRecoveryIT.retirementReturnsRowsTombstonesAndHomeKeys`, and
 `RollingUpgradeIT`, in which 0.3.0 relays and applies such a block.
+
+## One conflict for two colliding key changes
+
+With `UNIQUE (id)`, two concurrent reroutes gave two open conflicts: the equal deletes, and the eviction of one new row. Only the second has a resolution that changes
+anything, and the acceptance case `reroutes` expects only that one.
+
+| Option | Verdict |
+|---|---|
+| The merger resolves the deletes if a unique index forbids both new rows | Rejected. If one office reroutes and then deletes the row, its delete would vanish without a conflict |
+| The merger resolves them once it sees the eviction | Rejected. The same happens if that delete is still in transit, and a later edit that frees the unique value would leave two rows without a conflict |
+| The views show the deletes as `superseded` while the eviction is open, and its resolution resolves both | Chosen. Nothing is decided early, so the deletes are open again when the eviction ends in another way |
+
+It costs two indexes, and one lookup for each resolution. Three concurrent key changes can still show the deletes as open, which is the safe side.

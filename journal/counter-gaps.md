@@ -68,3 +68,5 @@ that has just written the table.
 The test of a hidden change (`EarlierIncarnationGapIT`) failed in one run of three: the link stayed down after the restore. The history check
 takes a witness that the own log has as a gap for a rollback, and the hidden change is a witness only if it has a segment of its own. The
 test now arranges that. While the comparison is pending, such a witness of an earlier incarnation counts as no evidence.
+
+The window has since moved from the setting into a private sequence, so a draw need not verify it ([why](trigger-cost.md)).

@@ -61,3 +61,41 @@ Not measured: 40 offices, and a catch-up by snapshot transfer.
 - **A peer's last stated vector stays true.** After its restore, it could have made the sender delete a snapshot that it was still sending. Each new
   connection ends the statement.
 - **The simulation would catch a missing loop check.** When the head office was killed, the stale path vanished before the failover delay ended. A unit test covers it.
+
+## Lost calls, failed writes and the search for a parent
+
+| Problem | Options | Outcome |
+|---|---|---|
+| A call that a closing link drops waits for its timeout, unless the route changes | Repeat each open call periodically | Rejected on paper: a request or response of 4 MB would cross a thin link several times |
+| | Each office reports closed links | Rejected on paper: it misses a congested link and a restarted agent |
+| | Inquire about the call every 2 s, by an ordinary call | Chosen. The answer follows the response on the same route, so it proves a loss. The rule for changed routes is deleted, and release 0.3.0 needs no new message |
+| An office that stays silent | Fail every call after 40 s without an answer | Rejected: an inquiry waits behind a large response. Only `conflict set-aside`, whose messages are small, has that limit |
+| A database answers but cannot write | Probe with a write | Rejected on paper: an idle network would write, and a small update succeeds on a full disk |
+| | Watch the log's own writes | Chosen. One that hangs for 4 s withdraws the path. A refused one ends the session, and the next can start before the failover delay ends. So the agent remembers it for 30 s. `FailoverIT`'s full disk also passes without that, because the retries of an equal error slow down to 5 s; the gain is not measured |
+| Each office searches for its parent while the head office is down | Delete the search where there is a fallback | Rejected: a depot that has missed its move would stay for good with two hubs that are cut off for good |
+| | Search every 5 minutes while a fallback and an uplink are connected | Chosen. The first rule needed a fallback that is current. On 40 hosts whose head office started 3 minutes late, no hub had rows, and the offices logged 1,350 refusals |
+
+In that start, 12 depots merged a relayed first copy before their hubs did, and used a fallback for 30 to 40 s. That is intended: a hub without rows confirms no version.
+
+## The benchmark
+
+`rowship bench failover` only observes the databases, so that the same client serves a local cluster and separate hosts. It finds the end of the outage by the failing
+office's first new heartbeat. My first version found the start in the same way, but behind a one-way cut a hub still receives for 4 s, so the stall counted as the baseline.
+
+## The return on 40 hosts
+
+The first runs on 40 hosts met the goal for the outage, and missed the one for the return: the offices that moved stalled for 5.5 s after a pause, and up to 11 s after
+a kill of 64 s. The figure was so even that it looked like a timer. But during those 5 s the hub's link threads used 0.3 cores and its backends 0.7 more than usual,
+which is one serial reader.
+
+The handshake compares a depot's newest samples of all other channels with the hub's log. It searched each channel from the depot's mark, which is as old as the outage,
+and did so for six depots on one connection. The shipper already skipped to a checkpoint; this search did not. It now starts at the last checkpoint that has none of the
+sampled IDs. The backward search for samples, which read a whole channel if it found fewer than eight, stops at the same checkpoint.
+
+| Seven offices, 600 edits/s, a hub killed for 60 s | Entries read for one depot | The hub's check of its hello | Stall at the return | Stall without a fault |
+|---|---|---|---|---|
+| From the mark | 14,273 and 14,602 | 730 and 750 ms | 3.2 s | 1.5 s |
+| From the checkpoint | 79 and 81 | 89 and 84 ms | 1.9 s | 1.6 s |
+
+Each row is one run on 4 cores of a host with a load average of 210. The cost grew with the channels, the depots and the outage, so seven offices and a short fault had hidden it.
+An agent now logs a handshake whose own work takes over a second.

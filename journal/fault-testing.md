@@ -487,3 +487,88 @@ if a reader at the winner's office saw the conflict before the winner was saved.
 
 These runs say nothing about the 2 minutes on 40 offices. They have no power loss, clock step, standby, retirement, `table add`,
 `table remove`, sequence, or row that a constraint rejects.
+
+## All features in one run
+
+- **A rolling upgrade is a stage of its own.** Fallbacks and promotions exist only after the last upgrade, so the other faults begin once every office has its
+  fallbacks. The run replaces the link proxy of 0.3.0 at its start, because that one cuts no single pair.
+- **The workload lasts until the last fault has ended.** A fixed duration left up to 28 of 39 faults without traffic. Shorter faults or a lighter load would
+  only have moved the threshold.
+- **The commands were starved by the test itself.** With autogroup scheduling, each backend and agent has a CPU share, while all clients and commands shared one.
+  Each command now has its own session. An upgrade of five offices on 4 cores took 114 s before and 52 s after, but the first run also shared its cores with a build.
+- `TortureIT`'s seed is the first whose plan has each default kind of fault beside the scenarios. It was chosen from the plans, before any run. The run replaces
+  the one with all default faults and the one with a promotion. The first had a replica trigger at each office; now two of five have it, because the others must
+  be free to exchange tables.
+
+### Why 13 offices granted 187 of 10,184 token requests
+
+The first guess was the failovers, and the second the overloaded host. But the share is as low without any fault on 32 idle cores. Each run below had
+13 offices, 25 s of workload and `--faults ''`. The default load is 3,000 edits/s, 3,000 cells/s and 300 token requests/s, whose timeout is 1 s.
+
+| Load | Runs | Idle CPU | Granted in time | Convergence | Unique collisions |
+|---|---|---|---|---|---|
+| Default | 8 | 4% | 6 to 7% | 22 to 42 s | 132 and 147 |
+| Default, with label codes that never collide | 2 | 7 and 9% | 82 and 91% | 2 s | 0 |
+| A quarter of the default | 2 | 40% | 99% | 2 s | 3 and 4 |
+
+Idle CPU and collisions were read in two runs of each row. In seven of the eight default runs, 86 to 95% of the timeouts say that the token is "in transit behind other
+changes", and 73% in the other. So the cause has two parts:
+
+1. The default load needs nearly all of 32 cores, half of them in agents that are still compiling. On 4 cores with five offices, an agent's threads waited 8 to 20 times
+   as long for a core as they ran, and the compiler took a third of its CPU time.
+2. Collisions then turn a short lag into a long one. Lag makes more offices use the same code. Each collision stops its channel until the other channels have
+   reached its frontier, and retries a batch, which adds lag. A token transfer is a change in that channel, and waits behind it.
+
+The second part is the mechanism of T302, and is not fixed. A transfer that passed a blocked change would show a protected row without its earlier transactions,
+which `token_order` forbids.
+
+### A plan that no promotion can finish
+
+Seed 8 with one partial depot emptied the hub that was to be promoted, after the head office had stopped. It got no first copy, and the command rightly answered
+"promote another one", which the test cannot do. My first guess was that a rebuilt hub does not know its default fallbacks, but in the next run the second hub
+used its own. By reading, the cause is the rank: the first hub refuses a fallback whose root ranks after it, and its only child was partial. An office without rows
+advertises no path, so it now ignores the rank, which makes no loop. Once it has rows, it leaves that fallback and becomes the root. The child need not be partial: a full one has gone to its own fallback, and gives the hub nothing either.
+
+| Seed | Features beside the upgrade, failovers, a promotion and thin links | Runs | Result |
+|---|---|---|---|
+| 88 | None. This is `TortureIT` | 3 | No violation. Its first run had no fault after the workload |
+| 8 | One partial depot | 1 | Ended by hand, as above |
+| 236 | One partial depot, and half the rates. Chosen because its plan does not empty the new head office | 1 | No violation |
+
+## Late edits behind an unshipped migration
+
+On a loaded machine, the combined run's migration ended 1 ms before the head office was stopped for the promotion, while both hubs were down. The old head office's three late events then never
+arrived: each link closed with "follows a migration that has not run here". The runbook already stated that, but the checker expected every event. For a while it accepted missing events if that
+office had logged the refusal and alone had the migration, and then required `uninstall --dry-run` to report them. On the failed run's offices, both conditions held.
+
+That was no fix. The edits are now [kept or delivered](promotion.md#edits-behind-an-unshipped-migration), and the checker again expects every event.
+
+## A dispute whose creator is retired
+
+The next run of the same test, also on a loaded machine, had 81 false conflicts (C346, since [fixed](bug-C346-false-disputes.md)). The head office crashed just after a bulk transaction, which had reached a depot, and both hubs were then restored.
+After its restart, its marker named those changes, and the depot could not prove them. The head office was stopped for the promotion 5 s later, and retired. A dispute that gets no answer is published, so nothing was lost.
+
+Two things are inferred, not traced: that the depot got no answer in those 5 s, in which its own agent restarted, and why the marker had no matching sample. The crash probably lost the unflushed segment, and the new one ends
+at a later transaction, which the depot lacks. A sample for each transaction would then remove the dispute. Asking the other offices in place of a retired creator is not safe by itself, because they can have their copy from the disputing office.
+The test is right, and stays as it is.
+
+## The question for 40 hosts
+
+Do the two minutes hold in the run that needed 134 s, now that hubs relay snapshots and offices fail over? Forty offices with 12 million rows each need 160 cores, so
+this repeats that run's options and schedule on 40 hosts of 4 cores.
+
+| Commit, seed | Offices that had applied everything 2 minutes after the last edit | The last one | Checker |
+|---|---|---|---|
+| b9011e99, 4101 | About 27 of 40 | About 440 s | Not run, since the record ended at 300 s. `verify` then found 40 identical copies |
+| af44e65e with the change below, 4102 | 39, within about 70 s | **253 s** | Only the two findings below |
+
+The counts of offices are from each agent's last warning, and from `status`. **The two minutes are missed in both runs.** Each time, the hypervisor took about half of the last
+office's CPU time. The runs used the same hosts, but other seeds and some other commits.
+
+In the first run, each slow office had one apply connection at work and three that waited for it. After a unique collision, a channel's next batch was applied strictly in order, all of it, and
+up to three times under savepoints. Yet nearly all of its rows were in tables without a unique index. Those rows are now written once, beside the earlier batches. A channel also stays in that mode for eight
+batches, because each unexpected collision rolls back all of its running ones. The two changes were not measured apart.
+
+The second run had 232,680 committed transactions with 4.4 million edits, 139 faults, 212 uplink switches and 29,403 checked snapshots. It lost 25 transactions with their only disk. No edit was otherwise lost, repeated or misordered, and no
+conflict was false. Besides the convergence time, the checker reported 40 lost connections outside a fault. The five that it printed came 5 to 50 ms before the recorded start of their office's wipe or restore, which is within the difference
+of the hosts' clocks. 84% of the token requests timed out, as the faults overlap throughout.

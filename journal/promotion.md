@@ -84,3 +84,30 @@ that the old head office must not answer.
 | 5 | 5 | Kills, wipes, restores, cuts, expired logs. The new head office was restored during its promotion | No violation. The old head office had no rows, so late edits and `verify` were not checked |
 
 The simulation passed 3,000 seeds, with 3,634 commits, 1,755 cancellations, 28,145 restores and 17 halts.
+
+## Edits behind an unshipped migration
+
+The fault test found that a migration can commit a millisecond before the head office stops (L344). The promotion does not accept it, so no active office
+ever has its schema versions. The handover closed the link at the first such edit, which also held back the later edits of all other tables.
+
+| Option | Result |
+|---|---|
+| Run the migration at the new head office | Rejected. Its number may be taken, its script may contradict a later one, and a retired office must not change the network |
+| Convert the edits back to the last accepted schema version | Rejected. A narrowed type or a dropped `NOT NULL` column has no inverse, the added columns would still need a home, and so would an added table |
+| The old head office sends JSON | Rejected. It needs a second shipping path with its own marks and size limits, since a row can have 32 MB |
+| The old head office names the columns, and the receiver decodes | Chosen. A row image already has its types, so one small control message for each schema version suffices. Segments, snapshots and acknowledgements stay as they are |
+
+The entries go to `rowship.discarded_value` with migration 0. They commit before the segment that closes their counters, so a crash can only repeat them, and the view lists a repetition once.
+
+An unknown schema version counts as abandoned only if a committed promotion has retired the peer, and the receiver has run all migrations that the promotion accepted.
+Otherwise the receiver may merely be behind, and the link closes as before. The exception is a table that the receiver has removed. Reading that case showed a second loss: such an
+edit passed the handover as one of a removed table, and apply then found no columns for it and dropped it.
+
+The peer's names are checked, because a table name that starts with `migration:` would be read as a copy of a migration, and a key column `_origin` would break the view.
+
+`python3 -m torture local --seed 1 --offices 5 --seconds 45 --faults cut --fault-gap 30 --promote hub-1 --unshipped-migration`, at 100 edits/s, once with each build:
+
+| Build | Late events | Rows behind the migration | Result |
+|---|---|---|---|
+| Before | 3 | 32 | None of them arrived within 40 s, to which the checker's timeout was shortened for this run |
+| After | 3 | 29 | No violation |

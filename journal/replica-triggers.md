@@ -62,3 +62,43 @@ The hot key misses the goal of 1.5. One statement cannot write a row twice, and 
 repetition ends a statement, and all of them are serial. The loop took 59 µs for a change where native replication, which starts
 no executor, took 29. Nesting the statements in reverse order would write them in parallel and still fire them in order. It was
 not built: it needs hundreds of open executors on one stack, for an estimated 1.4.
+
+## Hot keys, second attempt
+
+`experiments/hot_row_designs.sql` times the serial part of a batch of `hot-row-audit`, in warm pages. The figures are medians of 25, in µs for each change.
+
+| Serial work | As in 0.3.0 | Without any `WHEN` clause | With short clauses |
+|---|---|---|---|
+| One statement for each change | 50.9 | 18.3 | 20.5 |
+| Statements nested in reverse order | 21.6 | 14.3 | 14.8 |
+| Only the triggers | 4.4 | 3.8 | 4.1 |
+
+The earlier guess, that starting an executor is the cost, was wrong. PostgreSQL parses and plans each `WHEN` clause in every statement, and Rowship's two
+inlined three SQL functions. `skips_trigger` is now PL/pgSQL, and the guard against nested writes tests only the trigger depth.
+
+That is not enough. After a checkpoint, a real update of `shipment` took 35 µs, as much as native replication needs for a change. So the other rows
+must be written in parallel, and the hot row's updates must still fire between their triggers. The limit is then the triggers and one short update in
+six, about 6 µs for each change.
+
+| Option | Verdict |
+|---|---|
+| Nested statements | At most about 1.5 times native. They write in reverse order, which makes unique values collide, and need a recursive function for each set of tables |
+| `QueuedUpdates`: the run inserts a row whose AFTER trigger executes the update | Chosen |
+
+A queued update needs no lock beforehand. It compares its base itself, and a mismatch returns the batch to a savepoint. So keys that are shared with a
+running batch no longer end the run either. Its triggers run one level deeper, and deferred ones would change their order, so each batch first searches
+the catalog for code that could tell. That query takes about 1 ms, outside the serial part.
+
+| Times native | Before | Short clauses | And queued updates |
+|---|---|---|---|
+| `hot-row-audit`, 4 cores of an overloaded machine, `--rows 100000` | 0.30 / 0.28 | 0.42 / 0.56 / 0.55 | 0.71 / 0.93 / 1.22 |
+| `hot-row-audit`, 32 idle cores, `--rows 200000` | Not finished | | 1.12 / 1.15 / 1.25 |
+| `two-audits`, the same, six runs | 0.90 to 1.16 | | 1.84 to 2.43 |
+| `audit`, the same, six runs | 2.15 to 2.82 | | 2.22 to 2.76 |
+
+The runs on 32 cores alternated. A timeout ended five of the six invocations during `hot-row-audit`, so that row has three runs on one cluster.
+
+**The hot key still misses 1.5.** It took 3.8 to 4.2 s, and `audit` 1.4 to 2.0 s. The difference is about 115 µs for each of the 20,000 queued updates, where
+the estimate was 50, and the goal needs 70. It was not profiled. Each one deletes its queue row, runs a dynamic `EXECUTE`, fetches through a function,
+sets three settings and calls the guard. A generated trigger function for each table would remove the dynamic statement and the fetch function.
+The fault test's audited table has no busy row, so only `QueuedUpdateIT` tests this path.

@@ -43,7 +43,7 @@ After these changes, 2 of 3,000 seeds fail. Both lose an edit after a memory rol
 - Seed 1054: a partial child halts the hub, which takes its first copy from the restored head office. That has the second history.
 - Seed 1324: two further offices had been rebuilt, so they had no samples. The cause was not isolated; the manual lists such cases for full networks too.
 
-The simulation does not empty a full office during the rollback of a partial office's parent, because that parent might then find no first copy.
+The simulation does not empty a full office during the rollback of a partial office's parent, because that parent might then find no first copy. [Markers](bug-L20-compound-faults.md#markers-the-landed-version) have since closed these losses, and the simulation includes that combination.
 
 ## Row recovery
 
@@ -73,13 +73,13 @@ Each run took 150 s at about 300 edits a second, on 4 cores of a host with a loa
 
 The seeds 298 and 231 were chosen because their plans destroy a hub's disk behind a cut link while its depot survives.
 
-## Why subsets are not released
+## Why subsets were first held back
 
-`UnreleasedFeature.SUBSETS` stays off, because the simulation still loses an edit in a case that is specific to subsets, and no fault run starts with an upgrade.
-[release-subsets.patch](experiments/release-subsets.patch) deletes the switch, and has the guide and the manual's other changes. It was landed by mistake as 7bedf99a, and reverted.
+They stayed behind a switch, because the simulation still lost an edit in a case that is specific to subsets, and no fault run started with an upgrade.
+A patch deleted the switch, and had the guide and the manual's other changes. It was landed by mistake as 7bedf99a, and reverted.
 [subset-benchmark.md](subset-benchmark.md) has the goals that are missed.
 
-What remains:
+What remained then:
 
 1. The simulation loses an edit in 2 of 3,000 seeds (1054 and 1324), after a memory rollback and the restore of another office. Seed 1054 is specific to subsets. The omitted double fault above is not fixed either.
 2. The missed goals, and a measurement that full replication is no slower.
@@ -94,3 +94,31 @@ What remains:
 11. `SubsetIT` (8 tests), `RowRecoveryIT` and `SubsetMembershipIT` took 170, 100 and 93 s under load; not timed on an idle host.
 
 A review also read that `Promotions.applyToTopology` drops the subscription of an office that `--without` names. That was not followed up.
+
+## The release
+
+| Item above | Outcome |
+|---|---|
+| 1 | Fixed by history markers. The generator excludes no fault combination any more |
+| 2 | See [subset-benchmark.md](subset-benchmark.md). The speed of full replication was not compared with and without the subset code |
+| 3 | `--partial-depots` now combines with `--upgrade-from`, `--failovers`, `--promote` and the new `--retire`. The depots join by `cluster add` after the upgrade |
+| 5 | `SubsetIT` checks rule 4's retention. Rules 4 and 6 still have no planted fault |
+| 6 | Waiting first copies share one scan. `verify` and anti-entropy still read for each depot |
+| 7 | Generated columns are compared. A constant had replaced their hash, to hide evictions that differ between the offices. Ignoring the hash of only the evicted rows was less code |
+| 4, 8, 9, 10, and the second repair run | Open |
+| The subscription of a `--without` office | It was already kept. `PromotionsTest` now checks that |
+
+The acceptance case `reroutes` had been judged outdated, which was wrong: [one conflict](change-kinds.md#one-conflict-for-two-colliding-key-changes) for two reroutes is
+the better behavior, and the case passes unchanged.
+
+The combined run had 6 offices, of which 2 partial, at about 120 edits/s on 4 busy cores: `--seed 1 --upgrade-from ... --failovers --promote hub-1 --retire hub-2`.
+
+| Attempt | Result |
+|---|---|
+| With 7 offices | Hung by a fault of the test: the retirement stopped a hub whose answer the promotion still needed |
+| First | 14,014 edits of the scoped table, 1 row recovery, 9 uplink switches. One violation: the old head office's late edits did not arrive |
+| After the fix | 13,800 such edits, 1 row recovery, 10 switches, no violation |
+
+That violation needs two retired offices, and no subset. `hub-2` was retired with `--refuse-late-edits`, so its own tree never showed that. It admitted the old head office for its
+late edits, which then stopped looking for the network. They arrived only when `hub-2`'s were accepted too. An office that a member has refused as retired now admits no late edits.
+If the old head office dials it before that refusal, it can still keep dialing that hub; this was not tested.

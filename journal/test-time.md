@@ -36,3 +36,34 @@ A longer temporary directory broke Chromium, whose socket path must fit 108 byte
 the tests for product code.
 
 `SnapshotBackfillIT` compares the offices' recorded table definitions, in which one list came from a `UNION` without an order. It is now sorted.
+
+## A failure that only CI showed
+
+One CI run failed in the cluster tests, and its output ended with the passing lint log, so the test is unknown. `bin/run-tests` now ends with the failures.
+The search found these:
+
+- **Ports.** The tests used [two lock files](bug-X1-port-reservation.md#a-second-cause-two-lock-files).
+- **Shared memory.** A killed server whose directory was then deleted left its System V segment. A machine had 260 of the allowed 4,096 after one run and half an
+  hour of other tests. A kill now removes it.
+- **`ManyIncarnationsIT`** waited for a background comparison as its precondition, and timed out at a load average of 240. The likely cause is the time
+  budget, which pauses 40 times as long as each step took. The test now requests an urgent comparison, which has no budget.
+- **`MarkerIT.keepsBothHistoriesOfARolledBackHub`** failed in four of five loaded runs, by a lasting divergence after a dispute. It is the likeliest cause.
+- **`TortureIT`** failed twice because `rowship upgrade` gave up after 15 s, while the agent's upgrade took 18 and 22 s. The command could not tell an
+  upgrade from an agent of an earlier release, since both hold the same lock. An upgrade now takes a second lock, and the command waits while that is held.
+- **`MergeExclusionIT`** waited for the agent to close a cut link because of a retirement. Once, the link's timeout of 15 s closed it first. The test now
+  restarts the agent.
+- **`AntiEntropyIT`** ran `wait` after the hub's first repair. Its last repair came a minute later, so the depot's comparison was not expedited, and
+  exceeded the timeout. Waiting for all four repairs timed out too. After the first, the test now makes the head office's comparison urgent.
+  Three of its tests still depend on the time budget, which is what they test.
+- **`ConstraintIT.checksLargeRowsInBoundedMemory`** replicates 400 MB. It took 89 and 95 s under load, and once exceeded its 2 minutes; the offices then converged.
+  It is unchanged.
+- **A changed exit code** of `table add --dry-run` broke two tests and the Django command, which had relied on it.
+- **`RouteDisplayIT`** waited for one hub's fallback, and then asserted on both. Found by reading.
+- **`AlertRulesIT`** was always skipped, because conda-forge's Prometheus has no `promtool`. `.ci/run` now unpacks Debian's.
+
+A new `LOCK TABLE` broke `PostgresStorageIT`, which had staged rows outside a transaction, unlike the agent.
+
+The failures above occurred at load averages of 220 to 340, beside other work.
+
+Agents take half of the suite's CPU time, their backends a quarter, and commands and test JVMs most of the rest. No thread pool of an agent has over a sixth of its time,
+so no single change would shorten the run much, and none was made.

@@ -19,15 +19,19 @@
       <fileMode>0644</fileMode>
     </file>
     <file>
-      <source>${root.directory}/product/src/main/resources/agent-jvm.options</source>
-      <fileMode>0644</fileMode>
-    </file>
-    <file>
       <source>${root.directory}/packaging/rowship.classlist</source>
       <fileMode>0644</fileMode>
     </file>
   </files>
   <fileSets>
+    <fileSet>
+      <directory>${root.directory}/product/src/main/resources</directory>
+      <outputDirectory/>
+      <fileMode>0644</fileMode>
+      <includes>
+        <include>agent-jvm*.options</include>
+      </includes>
+    </fileSet>
     <fileSet>
       <directory>${root.directory}</directory>
       <outputDirectory/>

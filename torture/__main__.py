@@ -1,6 +1,7 @@
 """The command line. Exit code 1 means a violated promise, and 2 that the run could not be done."""
 
 import argparse
+import contextlib
 import functools
 import json
 import logging
@@ -9,7 +10,7 @@ import shlex
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
 from pathlib import Path
 
 import psycopg2
@@ -19,15 +20,22 @@ from .checker import build_report, find_violations
 from .checks.history import History, Violation
 from .collect import collect_results
 from .connection import read_office_urls
+from .expiry import ExpiringTable
 from .failover import add_failovers
+from .fault_events import read_fault_events
 from .fault_injector import inject_fault, inject_faults
-from .fault_plan import DEFAULT_KINDS, add_upgrades, plan_faults
+from .fault_plan import DEFAULT_KINDS, MOVE_KINDS, PlannedFault, keep_one_copy, plan_faults
 from .host import Host, run_schedule
 from .local_cluster import CommandError, LocalCluster
+from .one_way import OneWayTable
+from .online_indexes import OnlineIndexes
 from .prepared import PREPARED_SETTING, end_abandoned_transactions
 from .promotion import OLD_HEAD, add_promotion, check_late_edits
 from .record import read_record
-from .workload import WorkloadOptions, run_workload
+from .retirement import add_retirement
+from .subsets import enable_subsets
+from .upgrade import finish_upgrade, plan_upgrade
+from .workload import WorkloadOptions, plan_clients, run_workload
 
 
 def get_workload_options(arguments: argparse.Namespace) -> WorkloadOptions:
@@ -45,15 +53,30 @@ def check_record(record_directory: Path, fault_file: Path, log_directory: Path, 
     return 1 if violations else 0
 
 
+def get_initial_parents(arguments: argparse.Namespace) -> dict[str, str | None]:
+    """Release 0.3.0 has no subscriptions, so the partial depots join after an upgrade."""
+    late_offices = schema.build_subscriptions(arguments.partial_depots if arguments.upgrade_from else 0)
+    return {office: parent for office, parent in schema.build_parents(arguments.offices).items() if office not in late_offices}
+
+
+def get_retired_offices(arguments: argparse.Namespace) -> list[str]:
+    return [office for office in (arguments.promote and OLD_HEAD, arguments.retire) if office]
+
+
+def list_optional_features(arguments: argparse.Namespace) -> list[type[ExpiringTable | OneWayTable | OnlineIndexes]]:
+    features = [(OneWayTable, arguments.one_way_table), (ExpiringTable, arguments.expiring_table), (OnlineIndexes, arguments.online_indexes)]
+    return [feature for feature, is_enabled in features if is_enabled]
+
+
 def create_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCluster:
     cluster = LocalCluster(shlex.split(arguments.rowship), shlex.split(arguments.upgrade_from), directory)
     input_files = {
-        "config": schema.format_network(arguments.offices, None, arguments.partial_depots),
-        "schema": schema.format_schema(arguments.audit_interval),
+        "config": schema.format_network(arguments.offices, None, arguments.partial_depots, bool(arguments.upgrade_from)),
+        "schema": schema.format_schema(arguments.audit_interval) + "".join(feature.SCHEMA for feature in list_optional_features(arguments)),
         "seed": schema.format_seed(arguments.cold_rows),
     }
-    other_offices = list(schema.build_parents(arguments.offices))[2::2] if arguments.other_postgres_bin else []
-    cluster.create_offices(input_files, dict.fromkeys(other_offices, arguments.other_postgres_bin))
+    other_offices = list(get_initial_parents(arguments))[2::2] if arguments.other_postgres_bin else []
+    cluster.create_offices(input_files, dict.fromkeys(other_offices, arguments.other_postgres_bin), arguments.base_port)
     return cluster
 
 
@@ -66,35 +89,86 @@ def verify_copies(cluster: LocalCluster) -> list[Violation]:
     return []
 
 
+def plan_stages(arguments: argparse.Namespace) -> tuple[list[PlannedFault], list[PlannedFault]]:
+    """Returns the faults during the rolling upgrade, and those after it."""
+    parents = schema.build_parents(arguments.offices)
+    partial_offices = schema.build_subscriptions(arguments.partial_depots)
+    kinds = [kind for kind in arguments.faults.split(",") if kind]
+    upgrade_faults = []
+    if arguments.upgrade_from:
+        upgrade_faults = plan_upgrade(get_initial_parents(arguments), kinds, arguments.seed, arguments.upgrade_seconds, arguments.fault_gap)
+        parents |= {fault.office: fault.option for fault in upgrade_faults if fault.kind in MOVE_KINDS}
+    faults = plan_faults(parents, kinds, arguments.seed, arguments.seconds, arguments.fault_gap, partial_offices)
+    if arguments.failovers:
+        faults = add_failovers(faults, parents, arguments.seed, arguments.seconds, partial_offices)
+    if arguments.promote:
+        if parents.get(arguments.promote) != OLD_HEAD:
+            raise ValueError(f"--promote is {arguments.promote!r}, expected a hub's name")
+        kind = "promotion_after_migration" if arguments.unshipped_migration else "promotion"
+        faults = add_promotion(faults, arguments.promote, arguments.seconds, kind)
+    if arguments.retire:
+        if not parents.get(arguments.retire) or arguments.retire == arguments.promote:
+            raise ValueError(f"--retire is {arguments.retire!r}, expected the name of a depot, or of a hub that is not promoted")
+        faults = add_retirement(faults, arguments.retire, arguments.promote or OLD_HEAD, arguments.seconds)
+    if retired_offices := get_retired_offices(arguments):
+        faults = keep_one_copy(faults, [office for office in parents if office not in retired_offices and office not in partial_offices])
+    return upgrade_faults, faults
+
+
 def run_local(arguments: argparse.Namespace) -> int:
     directory = arguments.directory.resolve()
-    parents = schema.build_parents(arguments.offices)
-    kinds = [kind for kind in arguments.faults.split(",") if kind]
-    faults = plan_faults(parents, kinds, arguments.seed, arguments.seconds, arguments.fault_gap, schema.build_subscriptions(arguments.partial_depots))
-    if arguments.failovers:
-        if arguments.upgrade_from:
-            raise ValueError("--failovers cannot have --upgrade-from, because the link proxy of release 0.3.0 cuts no single pair")
-        faults = add_failovers(faults, parents, arguments.seed, arguments.seconds, schema.build_subscriptions(arguments.partial_depots))
-    if arguments.upgrade_from:
-        faults = add_upgrades(faults, list(parents), arguments.seed, arguments.seconds)
-    if arguments.promote:
-        if parents.get(arguments.promote) != OLD_HEAD or arguments.upgrade_from:
-            raise ValueError(f"--promote is {arguments.promote!r}, expected a hub's name and no --upgrade-from")
-        faults = add_promotion(faults, arguments.promote, arguments.seconds)
+    upgrade_faults, faults = plan_stages(arguments)
     directory.mkdir(parents=True)
-    (directory / "plan.txt").write_text("".join(f"{fault}\n" for fault in faults))
+    (directory / "plan.txt").write_text("".join(f"{fault}\n" for fault in upgrade_faults + faults))
     cluster = create_cluster(arguments, directory)
+    options = get_workload_options(arguments)
+    parents = schema.build_parents(arguments.offices)
+    inject = functools.partial(inject_fault, cluster)
+    started_at = time.time()
+    running_indexes: set[int] = set()
+    features = [feature(cluster, arguments.seed) for feature in list_optional_features(arguments)]
+
+    def run_new_clients(run_faults: Callable[[], None], has_shipments: bool) -> None:
+        """Starts the clients that can run now and do not run yet. Each has the same index in each plan."""
+        urls = cluster.read_urls()
+        clients = [
+            client
+            for client in plan_clients({office: urls.get(office, "") for office in parents}, options)
+            if client.url and client.index not in running_indexes and (has_shipments or client.kind != "shipment")
+        ]
+        running_indexes.update(client.index for client in clients)
+        with end_abandoned_transactions({client.office: client.url for client in clients if client.kind == "reader"}):
+            run_workload(clients, options, directory / "record", started_at, run_faults)
+
+    def run_main_stage() -> None:
+        with contextlib.ExitStack() as running_features:
+            for feature in features:
+                running_features.enter_context(feature)
+            stage_started_at = time.time()
+            inject_faults(inject, faults, stage_started_at, directory / "faults.txt")
+            time.sleep(max(0.0, stage_started_at + arguments.seconds - time.time()))
+
+    def run_both_stages() -> None:
+        inject_faults(inject, upgrade_faults, time.time(), directory / "faults.txt")
+        finish_upgrade(cluster)
+        if arguments.partial_depots:
+            enable_subsets(cluster, parents, schema.build_subscriptions(arguments.partial_depots))
+            run_new_clients(run_main_stage, has_shipments=True)
+        else:
+            run_main_stage()
+
     try:
-        with end_abandoned_transactions(cluster.read_urls()), ThreadPoolExecutor(1) as threads:
-            inject = functools.partial(inject_fault, cluster)
-            injection = threads.submit(inject_faults, inject, faults, time.time(), directory / "faults.txt")
-            run_workload(cluster.read_urls(), get_workload_options(arguments), directory / "record")
-            injection.result()
-            active_urls = cluster.read_urls("admin_url")
-            if arguments.promote:
-                del active_urls[OLD_HEAD]
+        (directory / "record").mkdir()
+        run_new_clients(run_both_stages if upgrade_faults else run_main_stage, has_shipments=not upgrade_faults)
+        retired_offices = get_retired_offices(arguments)
+        active_urls = {office: url for office, url in cluster.read_urls("admin_url").items() if office not in retired_offices}
+        with end_abandoned_transactions(cluster.read_urls()):
             collect_results(active_urls, directory / "record", arguments.cold_rows, arguments.partial_depots)
-        violations = check_late_edits(cluster, arguments.promote, active_urls) if arguments.promote else []
+        violations = []
+        for office in retired_offices:
+            violations += check_late_edits(cluster, office, arguments.promote or OLD_HEAD, active_urls)
+        for feature in features:
+            violations += feature.find_violations(active_urls, read_fault_events(directory / "faults.txt"))
         violations += verify_copies(cluster) + [Violation("no_agent_failure", text) for text in cluster.agents.list_exits()]
     finally:
         if not arguments.keep:
@@ -104,8 +178,11 @@ def run_local(arguments: argparse.Namespace) -> int:
 
 def run_remote(arguments: argparse.Namespace) -> int:
     urls = read_office_urls(arguments.urls)
+    options = get_workload_options(arguments)
+    clients = plan_clients(urls, options)
+    arguments.record.mkdir(parents=True)
     with end_abandoned_transactions(urls):
-        run_workload(urls, get_workload_options(arguments), arguments.record)
+        run_workload(clients, options, arguments.record, time.time())
         collect_results(urls, arguments.record, arguments.cold_rows, arguments.partial_depots)
     return 0
 
@@ -141,7 +218,7 @@ def print_file(arguments: argparse.Namespace) -> int:
 
 def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1, help="seed of the random choices")
-    parser.add_argument("--seconds", type=float, default=120, help="duration of the workload")
+    parser.add_argument("--seconds", type=float, default=120, help="duration of the workload, which a late fault of a local run extends")
     parser.add_argument("--edit-rate", type=float, default=3000, help="row edits a second in mixed transactions")
     parser.add_argument("--token-rate", type=float, default=300, help="token requests a second")
     parser.add_argument("--cell-rate", type=float, default=3000, help="rows a second that bulk statements address")
@@ -172,8 +249,15 @@ def build_parser() -> argparse.ArgumentParser:
     local.add_argument("--fault-gap", type=float, default=4, help="mean seconds between the starts of two faults")
     local.add_argument("--rowship", default=shlex.quote(str(Path(__file__).parents[1] / "bin/rowship")), help="the command")
     local.add_argument("--upgrade-from", default="", help="the command of release 0.3.0, which each office runs at first")
+    local.add_argument("--upgrade-seconds", type=float, default=60, help="duration of the rolling upgrade, which precedes --seconds")
+    local.add_argument("--base-port", type=int, help="the first of 4 ports for each office and one more")
     local.add_argument("--other-postgres-bin", type=Path, help="PostgreSQL's programs for every second office")
     local.add_argument("--promote", help="a hub that replaces the head office, which is stopped and later restarts")
+    local.add_argument("--unshipped-migration", action="store_true", help="with --promote, migrates a table after the agent has stopped")
+    local.add_argument("--retire", help="a hub or a depot that is stopped and retired, and later restarts")
+    local.add_argument("--one-way-table", action="store_true", help="add a table whose list of writers keeps changing")
+    local.add_argument("--expiring-table", action="store_true", help="add a table whose partitions keep expiring")
+    local.add_argument("--online-indexes", action="store_true", help="keep creating and dropping indexes concurrently")
     local.add_argument("--keep", action="store_true", help="leave the cluster running")
     add_workload_arguments(local)
     local.set_defaults(run=run_local)

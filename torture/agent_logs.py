@@ -9,6 +9,7 @@ from pathlib import Path
 TRANSFER_PATTERN = re.compile(r"merged a [a-z ]+ from office \d+ in (\d+) ms(, by a table exchange)?")
 TIME_PATTERN = re.compile(r"\d{4}-\d\d-\d\dT[\d:]+\.\d+(Z|[+-][\d:]+)")
 ROW_RECOVERY_TEXT = "recovered rows from office"
+SWITCH_TEXT = "Switching the uplink"
 FINDING_PATTERN = re.compile(r"anti-entropy(:| repaired)")
 # The last line of an agent that exits, the end of a thread, a logged error, and exceptions that only a bug throws.
 FAILURE_PATTERN = re.compile(
@@ -22,6 +23,7 @@ class AgentLogs:
     transfer_counts: Counter[str] = field(default_factory=Counter)
     exchange_start_times: list[float] = field(default_factory=list)
     row_recovery_times: list[float] = field(default_factory=list)
+    switch_count: int = 0
     findings: list[str] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
 
@@ -44,6 +46,8 @@ def read_agent_logs(log_directory: Path) -> AgentLogs:
                     logs.exchange_start_times.append(ended_at - int(match[1]) / 1000)
             elif ROW_RECOVERY_TEXT in line and (ended_at := parse_time(line)):
                 logs.row_recovery_times.append(ended_at)
+            elif SWITCH_TEXT in line:
+                logs.switch_count += 1
             elif FINDING_PATTERN.search(line):
                 logs.findings.append(f"{path.relative_to(log_directory)}: {line}")
             elif FAILURE_PATTERN.search(line):

@@ -21,6 +21,10 @@ class Process(NamedTuple):
         return fields[START_TICKS_INDEX] == self.start_ticks and fields[STATE_INDEX] not in ("Z", "X")
 
 
+def read_process(pid_file: Path) -> Process:
+    return Process(*pid_file.read_text().split()[:2])
+
+
 class AgentProcesses:
     """A registered agent must run until it is unregistered. Each office's calls come from one thread at a time."""
 
@@ -31,7 +35,7 @@ class AgentProcesses:
 
     def register_agent(self, office: str) -> None:
         self.unregister_agent(office)
-        self._processes[office] = Process(*(self._pid_directory / f"{office}-agent.pid").read_text().split()[:2])
+        self._processes[office] = read_process(self._pid_directory / f"{office}-agent.pid")
 
     def unregister_agent(self, office: str) -> None:
         process = self._processes.pop(office, None)

@@ -85,6 +85,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "snapshot_transfers": record.agent_logs.transfer_counts,
         "exchanges_after_setup": sum(time > started_at for time in record.agent_logs.exchange_start_times),
         "row_recoveries": len(record.agent_logs.row_recovery_times),
+        "uplink_switches": record.agent_logs.switch_count,
         "resolved_conflicts": Counter(conflict.table for conflict in logged_conflicts if conflict.state == "resolved"),
         "open_conflicts": Counter(conflict.kind for conflict in logged_conflicts if conflict.state == "open"),
         "unproven_edits": max((len(contents.unproven_edits) for contents in record.contents.values()), default=0),

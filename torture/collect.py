@@ -32,7 +32,7 @@ PROBED_TABLES = ("stream", "counter")
 
 IS_UNEDITED_COLD_ITEM = f"(id < 0 AND edit_id = {SEED_EDIT_ID})"
 IS_UNPROVEN = "conflict_id IN (SELECT conflict_id FROM rowship.conflict_entry WHERE version = 0)"
-# The offices hold different shipments, so only the checker and `verify` compare those.
+# The offices hold different shipments and scans, so only the checker and `verify` compare those.
 DIGEST_SOURCES = {
     "stream": ("stream", "id, sequence"),
     "entry": ("entry", "stream_id, entry_index, transaction_id, payload"),
@@ -46,7 +46,7 @@ DIGEST_SOURCES = {
     "movement": ("movement", "id, parcel_id"),
     "tag": ("tag", "id, name"),
     "prepared": ("pg_prepared_xacts", "gid"),
-    "conflict": ("rowship.conflict WHERE state = 'open' AND table_name <> 'shipment'", "conflict_id, table_name, row_key, losing_row"),
+    "conflict": ("rowship.conflict WHERE state = 'open' AND table_name NOT IN ('shipment', 'scan')", "conflict_id, table_name, row_key, losing_row"),
 }
 DIGEST_QUERIES = {
     name: f"SELECT format('{name}=%s/%s', count(*), sum(hashtext(ROW({columns})::text))) FROM {source}"

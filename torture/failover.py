@@ -9,7 +9,7 @@ from .fault_events import FaultEvent
 from .fault_plan import BACKUP_KINDS, MIN_DURATION_SECONDS, PlannedFault, keep_one_copy
 from .local_cluster import LocalCluster
 
-SCENARIOS = ("old_disk", "two_hubs", "flapping_link", "empty_disk", "parent_cut")
+SCENARIOS = ("old_disk", "two_hubs", "empty_disk", "flapping_link", "parent_cut")
 PAIR_KINDS = ("flapping_link", "parent_cut")
 # A third of it exceeds the time that a silent uplink takes to be replaced.
 DURATION_SECONDS = 18

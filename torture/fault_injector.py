@@ -17,7 +17,8 @@ from .failover import PAIR_KINDS, cut_pair
 from .fault_events import FaultEvent
 from .fault_plan import MOVE_KINDS, PlannedFault
 from .local_cluster import CommandError, LocalCluster
-from .promotion import promote_office
+from .promotion import PROMOTION_KINDS, promote_office
+from .retirement import retire_office
 
 LOG = logging.getLogger(__name__)
 # It is valid whichever earlier migrations were skipped or lost.
@@ -46,8 +47,11 @@ def inject_faults(
 def inject_fault(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]:
     if fault.kind in ("restore", "wipe"):
         return replace_disk(cluster, fault)
-    if fault.kind == "promotion":
-        return promote_office(cluster, fault.option)
+    if fault.kind in PROMOTION_KINDS:
+        migration = PlannedFault(fault.offset_seconds, 0, fault.office, "migration", "item")
+        return promote_office(cluster, fault.option, lambda: fault.kind == "promotion" or change_network(cluster, migration))
+    if fault.kind == "retirement":
+        return retire_office(cluster, fault.office, fault.option)
     if fault.kind in PAIR_KINDS:
         return cut_pair(cluster, fault)
     if fault.kind == "expired_move":

@@ -84,13 +84,6 @@ def keep_one_copy(faults: list[PlannedFault], offices: list[str]) -> list[Planne
     return [fault for fault in faults if (fault.office, fault.kind) != (kept_office, "wipe")]
 
 
-def add_upgrades(faults: list[PlannedFault], offices: list[str], seed: int, duration_seconds: float) -> list[PlannedFault]:
-    """Upgrades the offices in a random order, during the first three quarters of the run."""
-    generator = random.Random(seed)
-    upgrades = [PlannedFault(generator.uniform(0, 0.75 * duration_seconds), 0, office, "upgrade", "agent") for office in offices]
-    return sorted(faults + upgrades, key=lambda fault: fault.offset_seconds)
-
-
 def list_targets(kind: str, idle_parents: dict[str, str | None]) -> list[str]:
     """idle_parents has the parent of each idle office. During a held commit, a child of the office is rebuilt."""
     if kind == "held_commit":

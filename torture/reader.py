@@ -1,6 +1,7 @@
 """Samples snapshots of one office."""
 
 import contextlib
+import threading
 import time
 from collections.abc import Callable
 
@@ -29,18 +30,18 @@ def count_entries(cursor: Cursor, snapshot: Snapshot, seen: dict[int, tuple]) ->
     return snapshot._replace(started_at=started_at, streams=cursor.fetchall())
 
 
-def sample_snapshots(office: str, url: str, query: SnapshotQuery, writer: RecordWriter, deadline: float) -> None:
-    while time.time() < deadline:
+def sample_snapshots(office: str, url: str, query: SnapshotQuery, writer: RecordWriter, stopped: threading.Event) -> None:
+    while not stopped.is_set():
         with contextlib.suppress(psycopg2.OperationalError):
-            sample_connection(office, url, query, writer, deadline)
+            sample_connection(office, url, query, writer, stopped)
         time.sleep(RECONNECT_DELAY_SECONDS)
 
 
-def sample_connection(office: str, url: str, query: SnapshotQuery, writer: RecordWriter, deadline: float) -> None:
+def sample_connection(office: str, url: str, query: SnapshotQuery, writer: RecordWriter, stopped: threading.Event) -> None:
     empty_snapshot = Snapshot(office, time.time(), 0.0, [])
     seen: dict[int, tuple] = {}
     with connect_cursor(url) as cursor:
-        while time.time() < deadline:
+        while not stopped.is_set():
             sent_at = time.time()
             try:
                 snapshot = query(cursor, empty_snapshot, seen)

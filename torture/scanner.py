@@ -1,6 +1,7 @@
 """Reads several tables in one snapshot, at a given isolation level, and tries to span a table exchange."""
 
 import random
+import threading
 import time
 
 import psycopg2
@@ -33,12 +34,12 @@ LOCK_SQL = "SELECT FROM pg_locks WHERE relation = 'stream'::regclass AND mode = 
 FILE_CHANGE_SQL = "(SELECT relfilenode <> pg_relation_filenode(oid) FROM pg_class WHERE oid = 'stream'::regclass)"
 
 
-def delay_exclusive_locks(url: str, deadline: float) -> None:
+def delay_exclusive_locks(url: str, stopped: threading.Event) -> None:
     """Holds a table lock without a snapshot, so that an exchange waits long enough for the scanners to notice it."""
-    while time.time() < deadline:
+    while not stopped.is_set():
         try:
             with connect_cursor(url) as cursor:
-                while time.time() < deadline:
+                while not stopped.is_set():
                     cursor.execute("BEGIN; LOCK TABLE stream IN ACCESS SHARE MODE")
                     time.sleep(LOCK_HOLD_SECONDS)
                     cursor.execute("COMMIT")

@@ -116,14 +116,19 @@ def holds_shipment(subscription: set[int] | None, key: int) -> bool:
     return subscription is None or not subscription.isdisjoint(get_sites(key))
 
 
-def format_network(office_count: int, host_pattern: str | None = None, partial_depot_count: int = 0) -> str:
-    """host_pattern, such as office-{}.example.com, gives each office's host from its zero-based index."""
+def format_network(office_count: int, host_pattern: str | None = None, partial_depot_count: int = 0, omits_subsets: bool = False) -> str:
+    """host_pattern, such as office-{}.example.com, gives each office's host from its zero-based index.
+
+    omits_subsets leaves out the partial depots and the scoped table, which are then added later.
+    """
     subscriptions = build_subscriptions(partial_depot_count)
     if not subscriptions.keys() <= build_parents(office_count).keys():
         raise ValueError(f"a network of {office_count} offices has fewer than {partial_depot_count} depots")
     table_options = {"counter": "token: true", "shipment": "scope: [from_site, to_site]" if subscriptions else ""}
     lines = ["offices:"]
     for index, (office, parent) in enumerate(build_parents(office_count).items()):
+        if omits_subsets and office in subscriptions:
+            continue
         fields = [f"id: {index + 1}"]
         if parent:
             fields.append(f"parent: {parent}")
@@ -133,5 +138,6 @@ def format_network(office_count: int, host_pattern: str | None = None, partial_d
             fields.append(f'address: "{host_pattern.format(index)}:7480"')
         lines.append(f"  {office}: {{{', '.join(fields)}}}")
     lines.append("tables:")
-    lines += [f"  {table}: {{{table_options.get(table, '')}}}" for table in REPLICATED_TABLES]
+    tables = [table for table in REPLICATED_TABLES if not (omits_subsets and subscriptions and table == "shipment")]
+    lines += [f"  {table}: {{{table_options.get(table, '')}}}" for table in tables]
     return "\n".join(lines) + "\n"

@@ -17,6 +17,7 @@ CAUSE_PATTERNS = {
     "row_locked": r"at its holder (\S+) has locked the row",
     "transfer_failed": r"its transfer fails at (\S+),",
     "table_locked": r"has locked the table exclusively",
+    "table_tokens_held": r"a session at (\S+) holds it with acquire_table_tokens",
     "queued": r"it is at (\S+), which has not finished its turn",
     "pending": r"its request is pending at (\S+)",
     "behind_backlog": r"in transit behind other changes of (\S+)",

@@ -4,10 +4,12 @@ import functools
 import math
 import multiprocessing
 import random
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
+from multiprocessing.synchronize import Event as ProcessEvent
 from pathlib import Path
 from typing import Literal
 
@@ -34,6 +36,9 @@ TABLE_TOKEN_RATE = 0.5
 MAX_SCAN_RATE = 10
 # A cell writer covers its rows about once in this time.
 CELL_CYCLE_SECONDS = 30
+
+# Only a pool's initializer can pass an event to a client process.
+workload_ended: ProcessEvent
 
 
 @dataclass(frozen=True)
@@ -97,38 +102,34 @@ def plan_clients(urls: dict[str, str], options: WorkloadOptions) -> list[Client]
 
 
 def run_writer(
-    client: Client, run_operation: Callable[[Stream], int], prepared_share: float, writer: RecordWriter, deadline: float
+    client: Client, run_operation: Callable[[Stream], int], prepared_share: float, writer: RecordWriter, stopped: threading.Event
 ) -> None:
     """Calls run_operation at client.rate units of work a second, on a new stream after each failure."""
     stream_id = client.index * STREAMS_PER_CLIENT
     due_at = time.time() + random.Random(client.index).random() * max(1, 1 / client.rate)
-    while time.time() < deadline:
+    while not stopped.is_set():
         try:
             stream = Stream(client.office, client.url, stream_id + 1, writer, prepared_share)
         except psycopg2.Error:
             time.sleep(RECONNECT_DELAY_SECONDS)
             continue
         stream_id += 1
-        while stream.is_open() and max(due_at, time.time()) < deadline:
-            time.sleep(max(0.0, due_at - time.time()))
+        while stream.is_open() and not stopped.wait(max(0.0, due_at - time.time())):
             due_at = max(due_at, time.time() - MAX_CATCH_UP_SECONDS) + run_operation(stream) / client.rate
         stream.close()
-        if due_at >= deadline:
-            return
 
 
-def run_client(client: Client, options: WorkloadOptions, started_at: float, writer: RecordWriter) -> None:
-    deadline = started_at + options.duration_seconds
+def run_client(client: Client, options: WorkloadOptions, started_at: float, writer: RecordWriter, stopped: threading.Event) -> None:
     generator = random.Random(f"{options.seed}/{client.index}")
     if client.kind == "reader":
-        sample_snapshots(client.office, client.url, count_entries, writer, deadline)
+        sample_snapshots(client.office, client.url, count_entries, writer, stopped)
     elif client.kind == "scanner":
         scanner = Scanner(generator, ISOLATION_LEVELS[client.index % len(ISOLATION_LEVELS)], 1 / client.rate, started_at)
-        sample_snapshots(client.office, client.url, scanner.read_snapshot, writer, deadline)
+        sample_snapshots(client.office, client.url, scanner.read_snapshot, writer, stopped)
     elif client.kind == "lock_holder":
-        delay_exclusive_locks(client.url, deadline)
+        delay_exclusive_locks(client.url, stopped)
     else:
-        run_writer(client, create_operation(client, options, generator, started_at), options.prepared_share, writer, deadline)
+        run_writer(client, create_operation(client, options, generator, started_at), options.prepared_share, writer, stopped)
 
 
 def create_operation(client: Client, options: WorkloadOptions, generator: random.Random, started_at: float) -> Callable[[Stream], int]:
@@ -147,20 +148,45 @@ def create_operation(client: Client, options: WorkloadOptions, generator: random
     return TokenWriter(generator).run_request if client.kind == "token" else insert_backlog
 
 
+def initialize_process(ended: ProcessEvent) -> None:
+    global workload_ended
+    workload_ended = ended
+
+
 def run_process(clients: list[Client], options: WorkloadOptions, started_at: float, record_directory: Path) -> None:
+    """The backlog has a fixed size, so its client stops after duration_seconds."""
     writer = RecordWriter(record_directory, f"clients-{clients[0].index}")
+    stopped, backlog_stopped = threading.Event(), threading.Event()
     try:
         with ThreadPoolExecutor(len(clients)) as threads:
-            list(threads.map(lambda client: run_client(client, options, started_at, writer), clients))
+            results = threads.map(
+                lambda client: run_client(client, options, started_at, writer, backlog_stopped if client.kind == "backlog" else stopped), clients
+            )
+            workload_ended.wait(max(0.0, started_at + options.duration_seconds - time.time()))
+            backlog_stopped.set()
+            workload_ended.wait()
+            stopped.set()
+            list(results)
     finally:
         writer.close()
 
 
-def run_workload(urls: dict[str, str], options: WorkloadOptions, record_directory: Path) -> None:
-    """Returns when every client has an answer or a connection failure, so a paused server delays it."""
-    clients = plan_clients(urls, options)
-    record_directory.mkdir(parents=True)
+def run_workload(
+    clients: list[Client], options: WorkloadOptions, record_directory: Path, started_at: float, run_faults: Callable[[], None] = lambda: None
+) -> None:
+    """Lasts for duration_seconds, and until run_faults returns, so that a slow machine moves no fault behind the workload.
+
+    Returns when every client has an answer or a connection failure, so a paused server delays it. run_faults can start further clients.
+    """
     process_count = min(options.process_count, len(clients))
-    run = functools.partial(run_process, options=options, started_at=time.time(), record_directory=record_directory)
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as processes:
-        list(processes.map(run, [clients[index::process_count] for index in range(process_count)]))
+    run = functools.partial(run_process, options=options, started_at=started_at, record_directory=record_directory)
+    context = multiprocessing.get_context("spawn")
+    ended = context.Event()
+    with ProcessPoolExecutor(process_count, context, initialize_process, (ended,)) as processes:
+        results = processes.map(run, [clients[index::process_count] for index in range(process_count)])
+        try:
+            run_faults()
+            time.sleep(max(0.0, started_at + options.duration_seconds - time.time()))
+        finally:
+            ended.set()
+        list(results)

@@ -127,6 +127,6 @@ class Command(BaseCommand):
         if scope:
             arguments += ["--scope", ",".join(scope)]
             dry_run = subprocess.run(["rowship", *arguments, "--dry-run"], capture_output=True, text=True)
-            if dry_run.returncode != 0 and dry_run.stdout:
+            if dry_run.stdout.startswith("BEGIN;"):
                 self.apply_script(f"{table_name}.scope.sql", [dry_run.stdout])
         self.stdout.write(run_rowship(*arguments))

@@ -72,7 +72,7 @@ def prepare_backlog(base_port, row_count, change_count, workload='heavy'):
     template = string.Template(Path(os.environ.get('BACKLOG_SQL', 'cluster/src/main/resources/sql/freight_backlog.sql')).read_text())
     scripts = [template.safe_substitute(
         update_count=int(change_count) - 2 * delete_count, delete_count=delete_count, transaction_rows=50, share_index=index, share_count=4,
-        status='delivered', assignments=', destination_depot = (destination_depot + 1) % 40' + (WIDE_ASSIGNMENT if workload == 'wide' else ''), has_hot_row='false', updates_customer='false',
+        status='delivered', extra_changes='', assignments=', destination_depot = (destination_depot + 1) % 40' + (WIDE_ASSIGNMENT if workload == 'wide' else ''), has_hot_row='false', updates_customer='false',
         first_update=0, first_insert=row_count + 1, updated_number=f'({delete_count} + i) * 7416407 % {row_count} + 1',
         deleted_number=f'i * 7416407 % {row_count} + 1').replace('$', '$$') for index in range(4)]
     settings = 'SET synchronous_commit = off; SET enable_seqscan = off; SET jit = off; SET plan_cache_mode = force_generic_plan'
@@ -132,7 +132,7 @@ def run_variant(*options):
         start, latencies, waits, stopped = time.time(), [], collections.Counter(), threading.Event()
         sampler = threading.Thread(target=sample_waits, args=(latencies, waits, stopped))
         sampler.start()
-        profilers = [subprocess.Popen(['perf', 'record', '-q', '-a', '-F', '499', '-o', option[5:]]) for option in options if option.startswith('perf:')]
+        profilers = [subprocess.Popen(['perf', 'record', '-q', '-C', ','.join(map(str, os.sched_getaffinity(0))), '-F', '1999', '-o', option[5:]]) for option in options if option.startswith('perf:')]
         while not run_sql(depot, 'SELECT 1 FROM marker'):
             time.sleep(0.03)
         elapsed = time.time() - start

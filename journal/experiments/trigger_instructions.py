@@ -42,6 +42,9 @@ def build_script(table: str) -> str:
     for name in "iud":
         statements += [f"EXECUTE {name} ({index})" for index in range(SINGLE_COUNT)] + [BOUNDARY]
     statements += [f"EXECUTE {name} ({-100 - index})" for index in range(SINGLE_COUNT) for name in "iud"] + [BOUNDARY]
+    for suffix, first_key in ("", 10000), (" RETURNING id", 20000):
+        statements += [f"{INSERT.replace('{key}', str(-first_key - index))}{suffix}" for index in range(SINGLE_COUNT)] + [BOUNDARY]
+    statements += ["DELETE FROM {table} WHERE id < 0", BOUNDARY]
     insert = f"{INSERT} FROM generate_series({SINGLE_COUNT + 1}, {SINGLE_COUNT + BULK_COUNT}) n"
     for statement in insert, f"{UPDATE} > {SINGLE_COUNT}", f"{DELETE} > {SINGLE_COUNT}", insert, "UPDATE {table} SET id = id + 1000000":
         statements += [statement, BOUNDARY]
@@ -72,7 +75,7 @@ def measure_table(directory: Path, setup_script: str, table: str) -> str:
         run_backend(postgres, setup_script)
         run_backend(["valgrind", "--tool=callgrind", "--dump-before=pg_sleep", f"--callgrind-out-file={directory / table}", *postgres],
                     build_script(table))
-    row_counts = [SINGLE_COUNT] * 3 + [3 * SINGLE_COUNT] + [BULK_COUNT] * 5
+    row_counts = [SINGLE_COUNT] * 3 + [3 * SINGLE_COUNT] + [SINGLE_COUNT] * 2 + [2 * SINGLE_COUNT] + [BULK_COUNT] * 5
     totals = [int(re.findall(r"^totals: (\d+)", (directory / f"{table}.{index + 2}").read_text(), re.M)[0]) for index in range(len(row_counts))]
     return f"{table:12}" + "".join(f"{total / count / 1000:8.1f}" for total, count in zip(totals, row_counts))
 
@@ -87,7 +90,7 @@ def main() -> None:
     if not arguments.directory.exists():
         create_office(arguments.executable, arguments.directory)
     setup_script = arguments.setup.read_text() if arguments.setup else ""
-    print("Single insert, update, delete, mixed; bulk insert, update, delete, re-insert, key update")
+    print("Single insert, update, delete, mixed, unprepared insert, with RETURNING; delete of 200 rows; bulk insert, update, delete, re-insert, key update")
     with ThreadPoolExecutor() as executor:
         print(*executor.map(lambda table: measure_table(arguments.directory, setup_script, table), arguments.tables), sep="\n")
 

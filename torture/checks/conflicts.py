@@ -11,7 +11,7 @@ from .history import History, Violation, Write, describe_transaction
 from .shared_labels import is_shared_label
 
 MAX_TRANSACTION_SECONDS = 2
-EXPECTED_KINDS = {("label", "unique_violation"), *((table, "concurrent_edit") for table in ("item", "parcel", "tag", "shipment"))}
+EXPECTED_KINDS = {("label", "unique_violation"), *((table, "concurrent_edit") for table in ("item", "parcel", "tag", "shipment", "scan"))}
 
 
 class EditTree:

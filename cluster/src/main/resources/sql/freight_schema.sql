@@ -34,7 +34,7 @@ CREATE FUNCTION get_shipment_key(n bigint) RETURNS ${key_type} LANGUAGE sql STAB
 CREATE FUNCTION insert_shipments(first_number bigint, last_number bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO shipment (id, customer_id, tracking_code, origin_depot, destination_depot, status, weight_kg, price, note, updated_at)
-  SELECT ${key}, 1 + floor(random() ^ 3 * ${customer_count}), 'PF' || upper(left(md5(n::text), 16)), n % 40, random() * 39,
+  SELECT ${key}, 1 + floor(random() ^ 3 * ${customer_count}), 'PF' || upper(left(md5(n::text), 16)), ${origin}, ${destination},
     'booked', random() * 900, random() * 3000, ${note}, timestamptz '2026-01-01 UTC' - random() * interval '90 days'
   FROM (SELECT generate_series(first_number, last_number) AS n) numbers;
 END $$;
@@ -49,8 +49,12 @@ END $$;
 ${extra_schema}
 
 -- Rows whose arrival is timed.
-CREATE TABLE probe (id bigint PRIMARY KEY);
+CREATE TABLE probe (id bigint, ${probe_key});
 CREATE TABLE marker (round int, office_id int, PRIMARY KEY (round, office_id));
+CREATE TABLE heartbeat (office_id int PRIMARY KEY, client_nanos bigint NOT NULL);
+
+-- Not replicated. It gets a row just before "rowship office promote" runs at this office.
+CREATE TABLE promotion_start (started_at timestamptz NOT NULL DEFAULT clock_timestamp());
 
 -- The demo merges a delivery with a payment.
 CREATE TABLE parcel (id bigint PRIMARY KEY, delivered_at timestamptz, paid_at timestamptz);

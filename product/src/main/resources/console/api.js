@@ -40,4 +40,5 @@ export async function logOut() {
     if (isLoggedIn()) throw error;
   }
   localStorage.removeItem(TOKEN_KEY);
+  sessionStorage.clear();
 }

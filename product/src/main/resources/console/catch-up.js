@@ -3,6 +3,8 @@ import { formatBytes, formatCount, formatIdentifier, formatSeconds } from "./for
 import { getDrainedFraction } from "./history.js";
 import { formatBacklog } from "./office.js";
 
+const MAX_FOLDED_ENTRY_COUNT = 3;
+
 const formatRows = (doneRows, totalRows) => `${formatCount(doneRows)} of ${formatCount(totalRows)} rows`;
 
 /** A phase whose work is not counted has no fraction. */
@@ -44,9 +46,12 @@ function createEntry(office) {
     ]));
 }
 
-export function renderCatchUp(offices) {
-  const entries = offices
-    .filter((office) => office.state_transfers.length || ["network", "apply"].includes(office.bottleneck))
-    .map(createEntry);
+/** With `isFolded`, it lists only the offices that need the longest. */
+export function renderCatchUp(offices, isFolded) {
+  const behind = offices.filter((office) => office.state_transfers.length || ["network", "apply"].includes(office.bottleneck));
+  const getSeconds = (office) => office.seconds_to_converge ?? Number.MAX_VALUE;
+  const listed = isFolded ? behind.sort((left, right) => getSeconds(right) - getSeconds(left)).slice(0, MAX_FOLDED_ENTRY_COUNT) : behind;
+  const entries = listed.map(createEntry);
+  if (listed.length < behind.length) entries.push(createElement("li", {}, createNote(`${behind.length - listed.length} more offices are catching up.`)));
   updateChildren(getElement("catch-up"), entries.length ? entries : [createElement("li", {}, createNote("No reachable office is catching up."))]);
 }

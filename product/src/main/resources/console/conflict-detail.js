@@ -3,7 +3,9 @@ import { formatTime } from "./format.js";
 import { createEditNotice, mergeConflict, resolveConflicts } from "./resolution.js";
 
 const COLLISION = "Two offices saved different rows that one constraint does not allow together, so the loser was taken out of the table. "
-  + "Keeping it deletes the rows that it collides with.";
+  + "Keeping it deletes the rows that it collides with. To keep both, change the value in the row that is in the table, and the loser returns by itself.";
+const DELETE = "One office deleted this row or changed its key, while another edited it. "
+  + "Rows that a cascade deleted with it stay deleted, whichever side you keep.";
 const EXPLANATIONS_BY_KIND = {
   unique_violation: COLLISION,
   exclusion_violation: COLLISION,
@@ -27,13 +29,16 @@ function listKeyChanges(conflict) {
       ". No resolution changes the row with that key, so delete it yourself if it must not stay."));
 }
 
-function listExplanations({ comparison, missing_parents }) {
-  const { conflict } = comparison;
+function listExplanations({ comparison, missing_parents, constraints }) {
+  const { conflict, winner_exists, loser_exists } = comparison;
   if (conflict.state === "resolved") return [describeResolution(comparison)];
   return [
     conflict.state === "provisional" && createElement("p", {}, "This row may return when this office has applied the earlier changes of the others, so it cannot be resolved yet."),
     conflict.state === "superseded" && createElement("p", {}, "A later change has replaced this loser, so it needs no resolution."),
     EXPLANATIONS_BY_KIND[conflict.kind] && createElement("p", {}, EXPLANATIONS_BY_KIND[conflict.kind]),
+    conflict.kind === "concurrent_edit" && winner_exists !== loser_exists && createElement("p", {}, DELETE),
+    constraints.length && createNotice(constraints.length > 1 ? "One of these constraints: " : "Constraint: ",
+      constraints.map(({ name, columns }) => `${name} (${columns})`).join("; ")),
     ...missing_parents.map(({ constraint, table, row_key }) => createNotice(`Missing parent: ${table} `, createValue(row_key), ` (${constraint})`)),
     ...listKeyChanges(conflict),
     conflict.merge_error && createNotice(`The merge function left it open: ${conflict.merge_error}`),

@@ -16,10 +16,24 @@ const getValue = (name) => getElement(`conflict-${name}`).value.trim() || null;
 const getCheckboxes = () => [...getElement("conflict-rows").querySelectorAll("input")];
 const requestData = (name, request) => callApi(name, request, DATABASE_TIMEOUT_MILLIS).catch((error) => ({ error }));
 
+const getFilterFields = () => [...getElement("conflict-filter").querySelectorAll("select, input")];
+const saveFilter = () => getFilterFields().forEach((field) => sessionStorage.setItem(field.id, field.value));
+
+function restoreFilter() {
+  for (const field of getFilterFields()) {
+    const value = sessionStorage.getItem(field.id);
+    if (!value) continue;
+    // The tables and the offices arrive with the first list.
+    if (field.options?.length === 1) setOptions(field, [value], 1);
+    field.value = value;
+  }
+}
+
 /** With `keepsDetail`, no other conflict takes the selected one's position under the pointer. */
-export async function loadConflicts({ offset = 0, keepsDetail = false } = {}) {
+export async function loadConflicts({ offset = 0, keepsDetail = false, selectedIds = [] } = {}) {
   const requestIndex = ++listRequestCount;
   const filter = { state: getValue("state").toUpperCase(), table: getValue("table"), losing_office: getValue("office"), kind: getValue("kind"), key: getValue("key") };
+  saveFilter();
   clearTimeout(searchTimer);
   list = null;
   detailRequestCount++;
@@ -28,6 +42,7 @@ export async function loadConflicts({ offset = 0, keepsDetail = false } = {}) {
   if (requestIndex !== listRequestCount) return;
   list = response.error ? null : { ...response, filter, receivedAtMillis: Date.now() };
   renderList(response.error);
+  getCheckboxes().forEach((checkbox) => (checkbox.checked = selectedIds.includes(checkbox.value)));
   await showDetail(keepsDetail ? detailId : list?.conflicts[0]?.conflict_id ?? null);
 }
 
@@ -85,8 +100,12 @@ async function showDetail(id) {
 async function handleResult(result) {
   const outcome = await result;
   if (outcome === null) return;
+  const selectedIds = getCheckboxes().filter((checkbox) => checkbox.checked).map((checkbox) => checkbox.value);
   showMessage("conflict-message", outcome);
-  await loadConflicts({ offset: list?.offset, keepsDetail: true });
+  await loadConflicts({ offset: list?.offset, keepsDetail: true, selectedIds });
+  if (document.activeElement === document.body) {
+    (getElement("conflict-rows").querySelector("button") ?? getElement("conflict-reload")).focus({ preventScroll: true });
+  }
 }
 
 function resolveInBulk(keep) {
@@ -117,4 +136,5 @@ getElement("conflict-previous").onclick = () => showPage(list.offset - list.page
 getElement("conflict-select-page").onchange = (event) => getCheckboxes().forEach((checkbox) => (checkbox.checked = event.target.checked));
 getElement("bulk-winner").onclick = () => resolveInBulk("WINNER");
 getElement("bulk-loser").onclick = () => resolveInBulk("LOSER");
+restoreFilter();
 setInterval(renderListAge, 1000);

@@ -8,7 +8,7 @@ const cancelButton = getElement("dialog-cancel");
 /**
  * Shows the effect of an action, and runs it at most once. `prepareAction` returns {content, run}, and optionally a new title;
  * `run` gets
- * an AbortSignal and returns a summary. The promise has that summary, "" after a failure, or null if nothing was run.
+ * an AbortSignal and returns a summary. The promise has that summary, "" after a failure of either, or null if nothing was run.
  */
 export async function confirmAction(title, label, prepareAction) {
   if (dialog.open) return null;
@@ -27,6 +27,7 @@ export async function confirmAction(title, label, prepareAction) {
     getElement("dialog-title").textContent = action.title ?? title;
     getElement("dialog-content").replaceChildren(...(action.content ?? ["This cannot be done now. Nothing was changed."]));
     showMessage(MESSAGE_ID, action.error?.message ?? "", true);
+    if (action.error) result = "";
     confirmButton.disabled = !action.run;
     confirmButton.onclick = () => (result = runAction(action, controller.signal));
   }

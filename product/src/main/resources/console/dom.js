@@ -58,7 +58,8 @@ export function setOptions(select, values, fixedCount = 0) {
   const options = [...select.options];
   const current = options.slice(fixedCount).map((option) => option.value);
   if (JSON.stringify(current) !== JSON.stringify(values)) {
-    select.replaceChildren(...options.slice(0, fixedCount), ...values.map((value) => new Option(value, value)));
+    const selectedValue = select.value;
+    select.replaceChildren(...options.slice(0, fixedCount), ...values.map((value) => new Option(value, value, false, value === selectedValue)));
   }
 }
 

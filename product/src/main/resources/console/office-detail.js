@@ -48,8 +48,8 @@ const listFacts = (office) => [
   ["Release", office.release ?? "unknown"],
 ].filter(Boolean);
 
-export function renderOffice(office, problems, hasLinkControls) {
-  const { tone, label } = classifyOffice(office, problems);
+export function renderOffice(office, status, hasLinkControls) {
+  const { tone, label } = classifyOffice(office, status);
   const series = getSeries(office.id);
   const createHeading = (title, value) => createElement("h3", {}, title, createElement("span", {}, value));
   if (office.name !== officeName) showMessage("link-message", "");

@@ -3,7 +3,7 @@ import { formatSeconds } from "./format.js";
 export const TONES_BY_SEVERITY = { ok: "healthy", warning: "behind", critical: "down" };
 
 /** Returns the office's CSS class and a label that says the same without color. */
-export function classifyOffice(office, problems) {
+export function classifyOffice(office, { problems, offices }) {
   const problem = problems.find((candidate) => candidate.office === office.name);
   if (office.database === "down") return { tone: "down", label: "database down" };
   if (office.database === "unresponsive") return { tone: "down", label: "database not responding" };
@@ -13,7 +13,10 @@ export function classifyOffice(office, problems) {
   if (!office.current) return { tone: "unknown", label: "no recent report" };
   if (office.bottleneck === "blocked") return { tone: "down", label: "blocked" };
   if (!office.has_rows) return { tone: "behind", label: "joining" };
-  if (office.bottleneck !== "none") return { tone: "behind", label: "catching up" };
+  if (office.bottleneck !== "none") {
+    const isUplinkStalled = offices.some(({ name, database }) => name === office.uplink && database === "unresponsive");
+    return { tone: "behind", label: isUplinkStalled ? `waiting for ${office.uplink}` : "catching up" };
+  }
   if (problem) return { tone: TONES_BY_SEVERITY[problem.severity], label: problem.severity };
   if (listBacklogs(office).includes(null)) return { tone: "unknown", label: "backlog unknown" };
   return { tone: "healthy", label: "up to date" };

@@ -9,6 +9,12 @@ const COLLISION_KINDS = ["unique_violation", "exclusion_violation"];
 
 const createParagraph = (...children) => createElement("p", {}, ...children);
 
+/** No list shows a conflict's ID, so its row replaces that in an error's message. */
+function nameConflict(error, { conflict_id, table_name, row_key }) {
+  error.message = error.message.replaceAll(`conflict ${conflict_id}`, () => `the conflict of ${table_name} ${row_key}`);
+  return error;
+}
+
 /** A request without a response may still have committed. */
 async function sendChange(name, request) {
   try {
@@ -60,9 +66,9 @@ function describePreview(conflict, keep, { error, effects, row_count }) {
   ];
 }
 
-function summarizeResult(keep, { resolvedCount, failedCount, firstError, skippedCount, remainingCount, interruption }) {
+function summarizeResult(keep, { resolvedCount, failedCount, firstError, skippedCount, skipCause, remainingCount, interruption }) {
   const summary = `Resolved ${formatCount(resolvedCount)}, keeping the ${keep.toLowerCase()}.`
-    + (skippedCount ? ` Left ${formatCount(skippedCount)} for individual review.` : "")
+    + (skippedCount ? ` Left ${formatCount(skippedCount)} for individual review: ${skipCause}.` : "")
     + (remainingCount ? ` Stopped before the remaining ${formatCount(remainingCount)}.` : "");
   const errors = [failedCount && `${formatCount(failedCount)} failed: ${firstError}`, interruption].filter(Boolean);
   if (errors.length) throw new Error(`${summary} ${errors.join(" ")}`);
@@ -70,8 +76,10 @@ function summarizeResult(keep, { resolvedCount, failedCount, firstError, skipped
 }
 
 async function resolvePreviewed(previewsByConflict, keep, skippedCount, signal) {
-  const result = { resolvedCount: 0, failedCount: 0, skippedCount, remainingCount: 0 };
-  for (const [{ conflict_id, winning_change }, { error, digest }] of previewsByConflict) {
+  const result = { resolvedCount: 0, failedCount: 0, skippedCount, remainingCount: 0,
+    skipCause: "they were edited again or had no preview, and are still selected" };
+  for (const [conflict, { error, digest }] of previewsByConflict) {
+    const { conflict_id, winning_change } = conflict;
     if (error || signal.aborted) {
       result[error ? "skippedCount" : "remainingCount"]++;
       continue;
@@ -81,7 +89,7 @@ async function resolvePreviewed(previewsByConflict, keep, skippedCount, signal) 
       result.resolvedCount++;
     } catch (failure) {
       result.failedCount++;
-      result.firstError ??= failure.message;
+      result.firstError ??= nameConflict(failure, conflict).message;
     }
   }
   return summarizeResult(keep, result);
@@ -102,7 +110,7 @@ export const resolveConflicts = (conflicts, keep, skipped = []) =>
       signal.throwIfAborted();
       showProgress(`Previewed ${formatCount(previewsByConflict.size)} of ${formatCount(conflicts.length)}…`);
       const request = { conflict_id: conflict.conflict_id, keep };
-      previewsByConflict.set(conflict, await callApi("console/preview", request, DATABASE_TIMEOUT_MILLIS).catch((error) => ({ error })));
+      previewsByConflict.set(conflict, await callApi("console/preview", request, DATABASE_TIMEOUT_MILLIS).catch((error) => ({ error: nameConflict(error, conflict) })));
     }
     const previews = [...previewsByConflict.values()];
     if (previews.every((preview) => preview.error)) throw previews[0].error;
@@ -126,12 +134,13 @@ export const mergeConflict = (conflict, winnerColumns, loserColumns) =>
   confirmAction("Merge this conflict?", "Merge at all offices", async () => {
     const [winner_columns, loser_columns] = [winnerColumns, loserColumns].map((columns) => columns.map((column) => column.name));
     const request = { conflict_id: conflict.conflict_id, winning_change: conflict.winning_change, winner_columns, loser_columns };
-    const preview = await callApi("console/merge-preview", request, DATABASE_TIMEOUT_MILLIS);
+    const rethrowError = (error) => Promise.reject(nameConflict(error, conflict));
+    const preview = await callApi("console/merge-preview", request, DATABASE_TIMEOUT_MILLIS).catch(rethrowError);
     const keep = loserColumns.length === 0 ? "WINNER" : "LOSER";
     return {
       content: [await createOfflineNotice(keep), ...describePreview(conflict, keep, preview)],
       async run() {
-        await sendChange("console/merge", { ...request, digest: preview.digest });
+        await sendChange("console/merge", { ...request, digest: preview.digest }).catch(rethrowError);
         return "Merged 1 conflict.";
       },
     };
@@ -152,7 +161,8 @@ async function readIdBatches(filter, signal) {
 const countIds = (batches) => batches.reduce((count, ids) => count + ids.length, 0);
 
 async function resolveBatches(filter, batches, keep, signal) {
-  const total = { resolvedCount: 0, failedCount: 0, skippedCount: 0, remainingCount: countIds(batches) };
+  const total = { resolvedCount: 0, failedCount: 0, skippedCount: 0, remainingCount: countIds(batches),
+    skipCause: "they are still listed, and were edited again or involve a delete, a constraint or several losers" };
   for (const conflict_ids of batches) {
     if (signal.aborted) break;
     total.remainingCount -= conflict_ids.length;

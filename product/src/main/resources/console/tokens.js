@@ -1,6 +1,7 @@
 import { callApi } from "./api.js";
 import { createElement, createError, createNote, createTable, createValue, getElement, setOptions, updateChildren } from "./dom.js";
 import { formatQuantity, formatSeconds } from "./format.js";
+import { classifyOffice } from "./office.js";
 
 let requestedKey = null;
 let holderRequestCount = 0;
@@ -22,10 +23,20 @@ async function loadHolders() {
     [createList(["Key", "Holder", "Epoch"], rows, tables.length ? "The table has no rows." : "No table is protected by tokens.")]);
 }
 
-function createQueueList({ error, queues, total_count, manager_error }) {
+/** A token travels between each of `names` and the head office, so a fault on those paths delays it. */
+function appendPathFaults(cause, names, status) {
+  const pathNames = new Set(names);
+  for (const name of pathNames) pathNames.add(status.offices.find((office) => office.name === name)?.uplink);
+  const faults = status.offices.filter(({ name }) => pathNames.has(name))
+    .map((office) => ({ name: office.name, ...classifyOffice(office, status) })).filter(({ tone }) => tone === "down");
+  return [cause, ...faults.map(({ name, label }) => `${name}: ${label}`)].join("; ");
+}
+
+function createQueueList({ error, queues, total_count, manager_error }, status) {
   if (error) return [createError(error)];
   if (manager_error) return [createError(new Error(`the queues are unknown, because the head office did not answer: ${manager_error}`))];
-  const rows = queues.map((queue) => [queue.table, createValue(queue.row_key), queue.holder, queue.waiting.join(", "), queue.cause ?? "unknown"]);
+  const rows = queues.map((queue) => [queue.table, createValue(queue.row_key), queue.holder, queue.waiting.join(", "),
+    appendPathFaults(queue.cause ?? "unknown", [queue.holder, ...queue.waiting], status)]);
   return [
     createList(["Table", "Key", "Holder", "Waiting, in order", "Why it does not move"], rows, "The head office has no queued request."),
     createNote(rows.length < total_count ? `The ${rows.length} longest of ${total_count} queues.` : ""),
@@ -36,7 +47,8 @@ function createQueueList({ error, queues, total_count, manager_error }) {
 function createCallList(status, localCalls) {
   const rows = status.offices.flatMap(({ name, token_calls }) => (name === status.office ? localCalls ?? token_calls : token_calls).map((call) => [
     name, `${call.role}, process ${call.pid}`, call.table, call.row_key === null ? createNote("several") : createValue(call.row_key),
-    call.holder ?? "unknown", formatSeconds(call.seconds), call.cause ?? "it holds tokens with acquire_table_tokens",
+    call.holder ?? "unknown", formatSeconds(call.seconds),
+    call.cause ? appendPathFaults(call.cause, [name, call.holder], status) : "it holds tokens with acquire_table_tokens",
   ]));
   return createList(["Office", "Session", "Table", "Key", "Holder", "For", "Cause"], rows, "No session is known to wait.");
 }
@@ -50,7 +62,7 @@ export async function renderTokens(status) {
   isLoading = true;
   const loadQueues = async () => {
     const response = await callApi("token/queues").catch((error) => ({ error }));
-    updateChildren(getElement("token-queues"), createQueueList(response));
+    updateChildren(getElement("token-queues"), createQueueList(response, status));
     updateChildren(getElement("token-calls"), [createCallList(status, response.local_calls), createCaveat()]);
   };
   await Promise.all([loadQueues(), loadHolders()]).finally(() => (isLoading = false));

@@ -6,7 +6,7 @@ SELECT relname::text, true AS is_index, format('ALTER INDEX %s RENAME TO ', inde
   left(md5(replace(concat(rowship.describe_index(i), indimmediate, substring(pg_get_indexdef(indexrelid, 0, true) FROM ' USING .*'),
     EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype <> 'f')), '"', '')), 8) AS definition
 FROM target, rowship.get_table_tree(relation) member JOIN pg_index i ON indrelid = member JOIN pg_class c ON c.oid = indexrelid
-WHERE NOT (relispartition OR indisprimary OR rowship.is_reindex_copy(i))
+WHERE NOT (relispartition OR indisprimary OR rowship.is_transient_index(i))
 UNION ALL
 SELECT conname, false, format('ALTER TABLE %s RENAME CONSTRAINT %I TO ', relation, conname), NULL,
   left(md5(replace(regexp_replace(pg_get_constraintdef(oid, true), ' NOT VALID$', ''), '"', '')), 8)

@@ -30,7 +30,7 @@ WITH RECURSIVE root AS (
   FROM used_type JOIN pg_constraint k ON k.contypid = used_type.oid WHERE k.contype = 'c'
 ), used_index AS (
   SELECT i.* FROM member JOIN pg_index i ON i.indrelid = member.relation
-  WHERE (i.indisunique OR i.indisexclusion) AND i.indisready
+  WHERE (i.indisunique OR i.indisexclusion) AND i.indisready AND (SELECT relname !~ '^rowship_build_[0-9]+$' FROM pg_class WHERE oid = i.indexrelid)
 ), dependency (class_oid, oid) AS (
   SELECT 'pg_constraint'::regclass::oid, oid FROM used_constraint
   UNION SELECT 'pg_class'::regclass::oid, indexrelid FROM used_index

@@ -21,11 +21,14 @@ BEGIN
     RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', TG_RELID::regclass);
   END IF;
   -- A mark that a write finds belongs to a delete of its own statement, which will be captured after it.
-  IF pg_trigger_depth() > 1 OR TG_OP <> 'DELETE' AND current_setting('rowship.delete_marks_${table_id}', true) <> ''
+  IF pg_trigger_depth() > 1 OR ${captures_writes} AND current_setting('rowship.delete_marks_${table_id}', true) <> ''
       AND NOT rowship.captures_rows(${is_partitioned}) THEN
     unused_result := set_config('rowship.has_nested_writes', 'on', true);
   END IF;
   ${body}
+  IF rowship.is_drawing_block() THEN
+    unused_result := rowship.stop_drawing_block();
+  END IF;
   RETURN NULL;
 END $rowship$;
 

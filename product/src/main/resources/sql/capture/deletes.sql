@@ -2,7 +2,7 @@
 <<deletes>>
 DECLARE
   -- If this is false, no deleted key has a new row or a tombstone.
-  may_have_written boolean := rowship.may_have_written(${relation}, ${is_partitioned});
+  may_have_written boolean;
   drawn_counter bigint;
   new_version bigint;
   deleted_at timestamptz;
@@ -11,7 +11,7 @@ DECLARE
   deleted_key bytea;
   old_key record;
   changed_key text;
-  saved_lastval bigint;
+  is_first_draw boolean;
 BEGIN
   SELECT n.origin, n.counter, n.version + 1, clock_timestamp(), n.token_epoch, n.token_holder, n.compact_key, ${is_bulk}
   INTO base_origin, base_counter, new_version, deleted_at, epoch, holder, deleted_key, is_bulk FROM ${rows} n LIMIT 1;
@@ -23,7 +23,10 @@ BEGIN
     ${read_new_key}
     ${draw_counter}
     ${append_single}
-    IF NOT may_have_written THEN
+    IF is_first_draw IS NULL THEN
+      may_have_written := rowship.may_have_written(${relation}, ${is_partitioned});
+    END IF;
+    IF may_have_written IS NOT TRUE THEN
       INSERT INTO ${tombstones} VALUES ${tombstone};
       EXIT deletes;
     END IF;
@@ -36,13 +39,12 @@ BEGIN
     SELECT ${key_columns} INTO old_key FROM ${rows} n;
     EXIT deletes WHEN NOT EXISTS (SELECT FROM ${table} t WHERE ${old_key_match});
   ELSE
-    ${save_lastval}
+    may_have_written := rowship.may_have_written(${relation}, ${is_partitioned});
     IF may_have_written THEN
       ${append_bulk_with_links}
     ELSE
       ${append_bulk}
     END IF;
-    PERFORM rowship.restore_lastval(saved_lastval);
     EXIT deletes WHEN NOT may_have_written;
     ${append_marker}
   END IF;

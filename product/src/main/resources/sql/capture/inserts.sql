@@ -2,6 +2,7 @@
 <<inserts>>
 DECLARE
   are_keys_locked boolean;
+  are_keys_new boolean;
   is_reinsert boolean;
   is_serializable boolean;
   placeholder_tids tid[];
@@ -53,8 +54,11 @@ BEGIN
       INTO placeholder_tids, tombstone_tids FROM locked l;
     END IF;
     IF NOT is_serializable THEN
-      SELECT array_agg(d.tid) INTO tombstone_tids FROM ${rows} n,
-        LATERAL (SELECT d.ctid AS tid FROM ${tombstones} d WHERE d.compact_key = n.compact_key AND d.origin <> 0 FOR UPDATE) d;
+      ${key_range_probe}
+      IF are_keys_new IS NOT TRUE THEN
+        SELECT array_agg(d.tid) INTO tombstone_tids FROM ${rows} n,
+          LATERAL (SELECT d.ctid AS tid FROM ${tombstones} d WHERE d.compact_key = n.compact_key AND d.origin <> 0 FOR UPDATE) d;
+      END IF;
     END IF;
   END IF;
   DELETE FROM ${tombstones} d WHERE d.ctid = ANY (placeholder_tids);

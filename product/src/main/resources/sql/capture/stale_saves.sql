@@ -5,7 +5,7 @@ DECLARE
 BEGIN
   IF is_bulk THEN
     may_have_loser := EXISTS (SELECT FROM rowship.conflict_entry e WHERE e.table_id = ${table_id} AND e.is_head);
-  ELSIF base_origin >> 48 <> ${office_id} THEN
+  ELSIF old_row.origin >> 48 <> ${office_id} THEN
     SELECT true INTO may_have_loser FROM rowship.conflict_entry e
     WHERE e.table_id = ${table_id} AND e.key = (SELECT n.key FROM ${rows} n) AND e.is_head;
   END IF;

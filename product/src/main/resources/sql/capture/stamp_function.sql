@@ -23,10 +23,12 @@ BEGIN
     NEW._version := base.version + 1;
     NEW._token_epoch := greatest(rowship.get_next_epoch(base.token_epoch, base.token_holder, NEW._token_holder),
       CASE WHEN base.token_holder = 0 THEN NEW._token_epoch END);
-  END IF;
-  -- A sampled row that has a tombstone starts a run of lookups, which ends at the first row without one.
-  IF lookup_mode <> 'always' AND (lookup_mode <> '') <> (NEW._version > 1) THEN
-    PERFORM set_config('rowship.lookup_mode', CASE WHEN NEW._version > 1 THEN 'run' ELSE '' END, true);
+    -- A sampled row that has a tombstone starts a run of lookups, which ends at the first row without one.
+    IF lookup_mode = '' THEN
+      lookup_mode := set_config('rowship.lookup_mode', 'run', true);
+    END IF;
+  ELSIF lookup_mode = 'run' THEN
+    lookup_mode := set_config('rowship.lookup_mode', '', true);
   END IF;
 END $rowship$;
 
@@ -60,7 +62,9 @@ LANGUAGE plpgsql SECURITY DEFINER ${stamp_settings} AS $rowship$
 DECLARE
   drawn_counter bigint;
   unused_result bigint;
+  is_first_draw boolean;
   needs_lookup boolean;
+  query_text pg_catalog.text;
   call_stack pg_catalog.text;
 BEGIN
   ${record_delete}
@@ -104,16 +108,25 @@ BEGIN
     -- The lookup only saves a restamp, which resets the session's plans, takes predicate locks and runs the table's functions.
     -- After a key change it would also check unchanged foreign keys, and a row trigger would restamp each row separately.
     -- The token guard takes version 1 for a key that had no tombstone.
-    needs_lookup := ${has_tokens} OR NEW._counter OPERATOR(pg_catalog.<>) drawn_counter OR rowship.has_replica_triggers(${relations})
-      OR rowship.has_table_functions(${relations}) OR rowship.is_lookup_useful(drawn_counter);
+    needs_lookup := ${has_tokens} OR OLD._version IS NOT NULL OR rowship.captures_rows(${is_partitioned})
+      OR rowship.has_replica_triggers(${relations}) OR rowship.has_table_functions(${relations});
+    -- For one row, searching the statement's text costs less than caching the result.
+    IF is_first_draw THEN
+      query_text := rowship.normalize_query();
+      needs_lookup := needs_lookup OR rowship.is_window_lookup_useful(drawn_counter) OR rowship.is_plain_insert(query_text) IS NOT TRUE;
+    ELSE
+      needs_lookup := needs_lookup OR rowship.is_lookup_useful(drawn_counter);
+    END IF;
     IF needs_lookup IS NOT TRUE THEN
       GET DIAGNOSTICS call_stack = PG_CONTEXT;
       needs_lookup := rowship.is_nested_statement(call_stack);
     END IF;
     IF needs_lookup THEN
       NEW := rowship.look_up_base_${table_id}(NEW);
-      IF rowship.needs_freed_key_lookup(OLD._version IS NOT NULL, 'rowship.delete_marks_${table_id}') THEN
-        NEW := rowship.look_up_freed_key_${table_id}(NEW);
+      IF OLD._version IS NOT NULL OR rowship.may_need_freed_key_lookup(query_text, 'rowship.delete_marks_${table_id}') THEN
+        IF rowship.needs_freed_key_lookup(OLD._version IS NOT NULL, 'rowship.delete_marks_${table_id}') THEN
+          NEW := rowship.look_up_freed_key_${table_id}(NEW);
+        END IF;
       END IF;
     END IF;
   END IF;

@@ -1,22 +1,26 @@
--- Captures updated rows, and returns.
+-- Captures updated rows.
+<<updates>>
 DECLARE
-  base_version bigint;
+  old_row record;
   base_origins bigint[];
   base_counters bigint[];
+  masks bigint[];
 BEGIN
-  SELECT n.origin, n.counter, n.version, ${is_bulk} INTO base_origin, base_counter, base_version, is_bulk FROM ${rows} n LIMIT 1;
+  SELECT r._origin AS origin, r._origin_counter AS counter, r._version AS version, ${is_bulk} AS is_bulk${old_values}
+  INTO old_row FROM ${old_source} r LIMIT 1;
+  is_bulk := old_row.is_bulk;
   ${token_guard}
   ${log_stale_saves}
   IF NOT is_bulk THEN
     ${append_single}
-    IF FOUND THEN
-      RETURN NULL;
-    END IF;
+    EXIT updates WHEN FOUND;
   ELSIF is_bulk IS NULL THEN
-    RETURN NULL;
+    EXIT updates;
   END IF;
   -- Both transition tables have the same order.
-  SELECT array_agg(n.origin), array_agg(n.counter) INTO base_origins, base_counters FROM ${rows} n;
+  SELECT array_agg(n.origin), array_agg(n.counter), array_agg(n.mask) INTO base_origins, base_counters, masks
+  FROM (SELECT o.origin, o.counter, ${unchanged_columns} AS mask
+    FROM ${numbered_old_rows} o FULL JOIN ${numbered_new_rows} n USING (row_index) ORDER BY row_index) n;
   ${append_bulk}
   ${capture_key_changes}
 END;

@@ -53,8 +53,13 @@ RETURN current_setting('session_replication_role') = 'replica'
   AND (current_setting('rowship.internal_write', true) <> '' OR current_setting('rowship.is_restamping', true) = 'on') IS TRUE;
 
 -- The condition that Rowship adds to replica triggers. One that will see a row's return also sees its removal.
-CREATE OR REPLACE FUNCTION rowship.skips_trigger(sees_inserts boolean) RETURNS boolean LANGUAGE sql
-RETURN rowship.is_internal_write() AND (sees_inserts AND current_setting('rowship.internal_write', true) = 'removal') IS NOT TRUE;
+-- Each statement plans the conditions of its triggers anew, and inlining an SQL function would take longer than writing a row.
+-- A SET clause would be slow too, so it qualifies every function and operator instead.
+CREATE OR REPLACE FUNCTION rowship.skips_trigger(sees_inserts boolean) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN rowship.is_internal_write()
+    AND (sees_inserts AND pg_catalog.texteq(pg_catalog.current_setting('rowship.internal_write', true), 'removal')) IS NOT TRUE;
+END $$;
 
 -- For the WHEN clause of a trigger that must not fire for a merge. Like next_key(), a schema can name it before "init".
 -- Any role can set the setting, so it must name a row of rowship.running_merge. See 53_merge_update.sql.

@@ -1,7 +1,7 @@
 -- Draws change counters so that the agent can tell which ones an open transaction may own.
 -- A transaction draws from change_counter only within a window, which starts at its first draw. Later it reserves
--- whole blocks. The setting rowship.counter_window has the window's start, or 'block'. An application can set or reset it,
--- so each draw verifies it: a wrong value only wastes counters. See journal/counter-gaps.md.
+-- whole blocks. Its state is in the currval() of private sequences. Two settings, which an application can change, only
+-- choose a faster path: a wrong value wastes counters or fails the statement. See journal/counter-gaps.md.
 -- The stamp triggers call these functions with the application's search_path.
 
 -- The session's pending statistics show what its transaction may have done, and an application cannot reset them.
@@ -42,16 +42,21 @@ BEGIN
   END LOOP;
 END $$;
 
--- Gap closing relies on the transaction ID being assigned before the block is drawn.
-CREATE OR REPLACE FUNCTION rowship.reserve_block() RETURNS bigint LANGUAGE sql
-RETURN CASE WHEN setval('rowship.counter_owner', txid_current()) IS NOT NULL THEN nextval('rowship.counter_block') END;
+-- The setting ends with the block's lock, which a rollback to a savepoint releases.
+CREATE OR REPLACE FUNCTION rowship.has_counter_block() RETURNS boolean LANGUAGE sql
+RETURN current_setting('rowship.counter_window', true) = 'block';
 
-CREATE OR REPLACE FUNCTION rowship.reserve_first_block() RETURNS bigint
+-- Returns the first counter of a new block. Gap closing relies on the transaction ID being assigned before the block is drawn.
+CREATE OR REPLACE FUNCTION rowship.reserve_counter_block() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM rowship.lock_counters(coalesce(pg_sequence_last_value('rowship.counter_block'), ${first_block_counter})),
-    set_config('rowship.counter_window', 'block', true);
-  RETURN rowship.reserve_block() + (nextval('rowship.block_offset') - ${min_block_offset});
+  IF rowship.has_counter_block() IS NOT TRUE THEN
+    PERFORM rowship.lock_counters(coalesce(pg_sequence_last_value('rowship.counter_block'), ${first_block_counter})),
+      set_config('rowship.counter_window', 'block', true);
+  END IF;
+  -- An error must not leave the position of an earlier transaction with this one's ID.
+  PERFORM setval('rowship.block_position', ${first_block_counter} - 1), setval('rowship.counter_owner', txid_current());
+  RETURN setval('rowship.block_position', nextval('rowship.counter_block'));
 END $$;
 
 -- Returns whether the transaction has reserved a block, or with includes_window, drawn any counter.
@@ -66,42 +71,69 @@ EXCEPTION WHEN object_not_in_prerequisite_state THEN
   RETURN includes_window OR pg_sequence_last_value('rowship.counter_block') IS NOT NULL;
 END $$;
 
--- The planner inlines the next functions.
-CREATE OR REPLACE FUNCTION rowship.get_window_start() RETURNS bigint LANGUAGE sql
-RETURN greatest(0, coalesce(nullif(current_setting('rowship.counter_window', true), ''),
-  set_config('rowship.counter_window', coalesce(pg_sequence_last_value('rowship.change_counter'), 0)::text, true))::bigint);
-
--- Returns whether the transaction may use the counter, and then records it as the owner.
+-- Defines the state in a new session, and after DISCARD SEQUENCES.
 -- The agent orders a transaction's changes by their counters, so no single counter may follow a block.
-CREATE OR REPLACE FUNCTION rowship.accept_window_counter(counter bigint, window_start bigint) RETURNS boolean LANGUAGE sql
-RETURN counter > window_start AND counter <= window_start + ${block_size}
-  AND (rowship.has_statistics() AND pg_stat_get_xact_blocks_fetched('rowship.counter_block'::regclass) = 0
-    OR NOT rowship.may_own_counters(false))
-  AND setval('rowship.counter_owner', -txid_current()) IS NOT NULL;
+CREATE OR REPLACE FUNCTION rowship.define_counter_state() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  may_have_block boolean;
+BEGIN
+  PERFORM currval('rowship.counter_owner'), currval('rowship.window_start'), currval('rowship.block_position');
+EXCEPTION WHEN object_not_in_prerequisite_state THEN
+  may_have_block := (NOT rowship.has_statistics() OR pg_stat_get_xact_blocks_fetched('rowship.counter_block'::regclass) > 0)
+    AND rowship.may_own_counters(false);
+  PERFORM setval('rowship.block_position', ${first_block_counter} - 1),
+    setval('rowship.window_start', coalesce(pg_sequence_last_value('rowship.change_counter'), 0)),
+    setval('rowship.counter_owner', CASE WHEN may_have_block THEN txid_current() ELSE -txid_current() END);
+END $$;
 
+-- The planner inlines the next functions. PL/pgSQL prepares an expression in each transaction that reaches it, with all its
+-- branches, so draw_counter.sql branches between small expressions.
+
+-- Returns 1 if the transaction has a block, -1 if it has a window, and otherwise 0, because an earlier transaction has a lower ID.
+CREATE OR REPLACE FUNCTION rowship.get_counter_ownership() RETURNS bigint LANGUAGE sql
+RETURN currval('rowship.counter_owner') / txid_current();
+
+-- Returns the window's start.
+CREATE OR REPLACE FUNCTION rowship.open_counter_window() RETURNS bigint LANGUAGE sql
+RETURN CASE WHEN setval('rowship.counter_owner', -txid_current()) IS NOT NULL
+  THEN setval('rowship.window_start', coalesce(pg_sequence_last_value('rowship.change_counter'), 0)) END;
+
+-- Each draw takes the lock again, because a rollback to a savepoint releases it.
 CREATE OR REPLACE FUNCTION rowship.draw_window_counter(window_start bigint) RETURNS bigint LANGUAGE sql
-RETURN CASE WHEN rowship.lock_counters(window_start) THEN nextval('rowship.change_counter') END;
+RETURN CASE WHEN window_start IS NULL THEN NULL WHEN rowship.lock_counters(window_start) THEN nextval('rowship.change_counter') END;
 
-CREATE OR REPLACE FUNCTION rowship.has_counter_block() RETURNS boolean LANGUAGE sql
-RETURN current_setting('rowship.counter_window', true) = 'block';
+CREATE OR REPLACE FUNCTION rowship.is_in_window(counter bigint, window_start bigint) RETURNS boolean LANGUAGE sql
+RETURN counter - window_start <= ${block_size};
 
--- In one expression, no cancellation can come between the end of a block and the reservation of the next.
-CREATE OR REPLACE FUNCTION rowship.draw_block_counter() RETURNS bigint LANGUAGE sql
-RETURN CASE WHEN nextval('rowship.block_offset') = ${min_block_offset} OR currval('rowship.counter_owner') <> txid_current()
-  THEN rowship.reserve_block() ELSE currval('rowship.counter_block') END + (currval('rowship.block_offset') - ${min_block_offset});
+-- Returns the next counter of the transaction's block, or null. Unlike nextval, it leaves lastval() as it is.
+CREATE OR REPLACE FUNCTION rowship.advance_block_position() RETURNS bigint LANGUAGE sql
+RETURN CASE WHEN currval('rowship.counter_owner') = txid_current() AND currval('rowship.block_position') % ${block_size} < ${block_size} - 1
+  THEN setval('rowship.block_position', currval('rowship.block_position') + 1) END;
+
+-- Returns whether the running statement has drawn from a block, so that currval() needs no exception block.
+CREATE OR REPLACE FUNCTION rowship.is_drawing_block() RETURNS boolean LANGUAGE sql
+RETURN current_setting('rowship.is_drawing_block', true) = 'on';
+
+-- Statements of one row would gain nothing, so only some counters set it.
+CREATE OR REPLACE FUNCTION rowship.start_drawing_block(counter bigint) RETURNS text LANGUAGE sql
+RETURN CASE WHEN counter % 8 = 0 THEN set_config('rowship.is_drawing_block', 'on', true) END;
+
+CREATE OR REPLACE FUNCTION rowship.stop_drawing_block() RETURNS text LANGUAGE sql
+RETURN set_config('rowship.is_drawing_block', '', true);
 
 CREATE OR REPLACE FUNCTION rowship.draw_counter() RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
   drawn_counter bigint;
+  is_first_draw boolean;
 BEGIN
   ${draw_counter}
   RETURN drawn_counter;
 END $$;
 
 REVOKE ALL ON FUNCTION rowship.lock_all_counters, rowship.lock_counters,
-  rowship.has_statistics, rowship.draw_ordered_counter, rowship.reserve_block, rowship.reserve_first_block,
-  rowship.may_own_counters, rowship.get_window_start, rowship.accept_window_counter,
-  rowship.draw_window_counter, rowship.has_counter_block, rowship.draw_block_counter, rowship.draw_counter FROM PUBLIC;
+  rowship.has_statistics, rowship.draw_ordered_counter, rowship.has_counter_block, rowship.reserve_counter_block, rowship.may_own_counters,
+  rowship.define_counter_state, rowship.get_counter_ownership, rowship.open_counter_window, rowship.draw_window_counter, rowship.is_in_window,
+  rowship.advance_block_position, rowship.is_drawing_block, rowship.start_drawing_block, rowship.stop_drawing_block, rowship.draw_counter FROM PUBLIC;
 
 -- The counters that open transactions may own. prepared_id is null unless the transaction is prepared.
 CREATE OR REPLACE VIEW rowship.open_counters AS

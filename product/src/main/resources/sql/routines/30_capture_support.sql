@@ -135,21 +135,29 @@ RETURN rowship.query_stamp_final(relations);
 CREATE OR REPLACE FUNCTION rowship.get_boolean_setting(setting_name text) RETURNS boolean LANGUAGE sql STABLE
 RETURN nullif(current_setting(setting_name, true), '')::boolean;
 
+CREATE OR REPLACE FUNCTION rowship.normalize_query() RETURNS text LANGUAGE sql
+RETURN lower(btrim(current_query(), E'; \t\r\n') COLLATE "C");
+
+-- Returns whether a result of normalize_query is one INSERT or COPY without RETURNING.
+CREATE OR REPLACE FUNCTION rowship.is_plain_insert(query_text text) RETURNS boolean LANGUAGE sql
+RETURN query_text LIKE ANY ('{insert%,copy%}') AND query_text NOT LIKE ALL ('{%returning%,%;%}');
+
 -- Returns whether the client's statement may have RETURNING, which would show a version before its restamp.
 -- Its text is searched only once: false is kept for the statement, and true for the transaction.
 CREATE OR REPLACE FUNCTION rowship.may_return_stamp() RETURNS boolean LANGUAGE sql
 RETURN CASE WHEN current_setting('rowship.plain_statement', true) = timestamptz_send(statement_timestamp())::text THEN false
   WHEN current_setting('rowship.lookup_mode', true) = 'always' THEN true
-  WHEN lower(left(ltrim(current_query(), E' \t\r\n'), 4) COLLATE "C") IN ('inse', 'copy')
-    AND lower(current_query() COLLATE "C") NOT LIKE '%returning%' AND rtrim(current_query(), E'; \t\r\n') NOT LIKE '%;%'
+  WHEN rowship.is_plain_insert(rowship.normalize_query())
   THEN set_config('rowship.plain_statement', timestamptz_send(statement_timestamp())::text, true) IS NULL
   ELSE set_config('rowship.lookup_mode', 'always', true) IS NOT NULL END;
+
+CREATE OR REPLACE FUNCTION rowship.is_window_lookup_useful(counter bigint) RETURNS boolean LANGUAGE sql
+RETURN counter < pg_sequence_last_value('rowship.lookup_limit') OR current_setting('transaction_isolation') = 'serializable';
 
 -- Returns whether an insert with this counter is likely to find a tombstone, or must not be restamped.
 -- The stored row is the same with either answer.
 CREATE OR REPLACE FUNCTION rowship.is_lookup_useful(counter bigint) RETURNS boolean LANGUAGE sql
-RETURN CASE WHEN counter < ${first_block_counter}
-  THEN counter < pg_sequence_last_value('rowship.lookup_limit') OR current_setting('transaction_isolation') = 'serializable'
+RETURN CASE WHEN counter < ${first_block_counter} THEN rowship.is_window_lookup_useful(counter)
   ELSE counter % 127 = 0 OR current_setting('rowship.lookup_mode', true) <> '' END
   OR pg_trigger_depth() > 1 OR rowship.may_return_stamp();
 
@@ -168,4 +176,5 @@ RETURN base_epoch + (base_holder = 0 AND holder <> 0)::int;
 
 REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, rowship.capture_evicted_delete,
   rowship.check_image, rowship.limit_new_key, rowship.append_chunks, rowship.is_marker_due, rowship.replace_tombstone, rowship.query_stamp_final, rowship.is_stamp_final,
+  rowship.normalize_query, rowship.is_plain_insert, rowship.is_window_lookup_useful,
   rowship.may_return_stamp, rowship.is_lookup_useful, rowship.extend_lookup_limit, rowship.may_have_written, rowship.get_next_epoch FROM PUBLIC;

@@ -8,8 +8,7 @@
 CREATE OR REPLACE FUNCTION rowship.get_last_counter() RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN CASE WHEN rowship.has_counter_block() THEN currval('rowship.counter_block') + (currval('rowship.block_offset') - ${min_block_offset})
-    ELSE currval('rowship.change_counter') END;
+  RETURN CASE WHEN rowship.has_counter_block() THEN currval('rowship.block_position') ELSE currval('rowship.change_counter') END;
 EXCEPTION WHEN object_not_in_prerequisite_state THEN
   RETURN 0;
 END $$;
@@ -18,11 +17,22 @@ END $$;
 -- A SET clause would double its time, so it qualifies every function and operator instead.
 CREATE OR REPLACE FUNCTION rowship.mark_delete(setting_name text) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-  stored pg_catalog.text := pg_catalog.current_setting(setting_name, true);
-  marks bigint[] := CASE WHEN pg_catalog.textne(stored, '') THEN pg_catalog.string_to_array(stored, ',', '')::pg_catalog.int8[]
-    ELSE ARRAY[NULL::pg_catalog.int8] END;
-  depth_index int := pg_catalog.int4pl(pg_catalog.pg_trigger_depth(), 1);
+  stored pg_catalog.text;
+  marks bigint[];
+  depth_index int;
 BEGIN
+  stored := pg_catalog.current_setting(setting_name, true);
+  -- These are shortcuts for the client's own statement. A digit sorts after a comma.
+  IF pg_catalog.int4eq(pg_catalog.pg_trigger_depth(), 0) THEN
+    IF pg_catalog.text_pattern_ge(stored, '0') THEN
+      RETURN false;
+    ELSIF pg_catalog.textne(stored, '') IS NOT TRUE THEN
+      RETURN pg_catalog.set_config(setting_name, rowship.get_last_counter()::pg_catalog.text, true) IS NULL;
+    END IF;
+  END IF;
+  marks := CASE WHEN pg_catalog.textne(stored, '') THEN pg_catalog.string_to_array(stored, ',', '')::pg_catalog.int8[]
+    ELSE ARRAY[NULL::pg_catalog.int8] END;
+  depth_index := pg_catalog.int4pl(pg_catalog.pg_trigger_depth(), 1);
   IF marks[depth_index] IS NULL THEN
     marks[depth_index] := rowship.get_last_counter();
     stored := pg_catalog.set_config(setting_name, pg_catalog.array_to_string(marks, ',', ''), true);

@@ -37,5 +37,9 @@ RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable'
     OR is_key_update AND (rowship.record_key_update() OR current_setting(marks_name, true) <> '')
   ELSE is_key_update OR current_setting(marks_name, true) <> '' OR rowship.names_version_column() END;
 
+-- A filter for the last function that starts faster. query_text is a result of normalize_query, or null.
+CREATE OR REPLACE FUNCTION rowship.may_need_freed_key_lookup(query_text text, marks_name text) RETURNS boolean LANGUAGE sql
+RETURN coalesce(query_text LIKE '%_version%', true) OR current_setting(marks_name, true) <> '';
+
 REVOKE ALL ON FUNCTION rowship.is_nested_statement, rowship.names_version_column, rowship.returns_version_column, rowship.record_key_update,
-  rowship.needs_freed_key_lookup FROM PUBLIC;
+  rowship.needs_freed_key_lookup, rowship.may_need_freed_key_lookup FROM PUBLIC;

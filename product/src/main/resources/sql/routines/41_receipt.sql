@@ -19,7 +19,8 @@ BEGIN
     RAISE active_sql_transaction USING MESSAGE = 'this transaction has uncommitted changes to a replicated table',
       HINT = 'Commit first. A receipt covers the transactions that committed before it.';
   END IF;
-  RETURN concat_ws('/', rowship.get_origin(), nextval('rowship.receipt_counter'), rowship.get_crash_epoch(), insert_position);
+  -- During a crash or a start, there can be no checkpointer. No office confirms the epoch 1, so has_reached then returns null.
+  RETURN concat_ws('/', rowship.get_origin(), nextval('rowship.receipt_counter'), coalesce(rowship.get_crash_epoch(), 1), insert_position);
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.is_head_office() RETURNS boolean LANGUAGE sql STABLE

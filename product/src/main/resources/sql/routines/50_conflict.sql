@@ -28,6 +28,38 @@ CREATE OR REPLACE FUNCTION rowship.format_new_key(relation regclass, new_key tex
 RETURN coalesce((SELECT jsonb_object_agg(k.name, v.value) FROM unnest(rowship.get_key_columns(relation)) WITH ORDINALITY k (name, position)
   JOIN jsonb_array_elements(new_key::jsonb) WITH ORDINALITY v (value, position) USING (position)), '{}');
 
+-- The losers of diverging key changes, while one new row is evicted by the other. The table then has one row, and the eviction is
+-- the conflict to resolve. The loser is open again if that eviction ends without a resolution.
+CREATE OR REPLACE VIEW rowship.key_change_eviction AS
+SELECT e.conflict_id, e.new_key, v.conflict_id AS eviction_id
+FROM rowship.conflict_entry e, LATERAL (
+    SELECT ARRAY[rowship.format_new_key(t.relation, e.new_key), rowship.format_new_key(t.relation, e.first_winner_new_key)]
+    FROM rowship.replicated_table t WHERE t.table_id = e.table_id OFFSET 0) k (new_keys),
+  unnest(k.new_keys) evicted_key, LATERAL (SELECT * FROM rowship.violation WHERE row_key = evicted_key OFFSET 0) v
+WHERE e.new_key <> e.first_winner_new_key AND e.is_head
+  AND (v.table_id, v.cause) = (e.table_id, 'eviction') AND v.is_head AND v.is_reported AND v.colliders -> 0 -> 'key' = ANY (k.new_keys);
+
+-- Resolves the losers that an eviction stands for. The trigger's name precedes delete_evicted_row, which ends that eviction.
+CREATE OR REPLACE FUNCTION rowship.resolve_key_changes() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  new_keys text[] := ARRAY(
+    SELECT to_jsonb(ARRAY(SELECT colliding_key -> name FROM unnest(rowship.get_key_columns(t.relation)) name))::text
+    FROM rowship.violation v JOIN rowship.replicated_table t USING (table_id), unnest(ARRAY[v.row_key, v.colliders -> 0 -> 'key']) colliding_key
+    WHERE v.conflict_id = NEW.conflict_id AND v.cause = 'eviction');
+BEGIN
+  IF new_keys <> '{}' THEN
+    INSERT INTO rowship.resolution (conflict_id, keep, resolved_by)
+    SELECT conflict_id, 'winner', NEW.resolved_by FROM rowship.key_change_eviction WHERE new_key = ANY (new_keys) AND eviction_id = NEW.conflict_id
+    ON CONFLICT DO NOTHING;
+  END IF;
+  RETURN NULL;
+END $$;
+REVOKE ALL ON FUNCTION rowship.resolve_key_changes FROM PUBLIC;
+CREATE OR REPLACE TRIGGER add_key_change_resolutions AFTER INSERT ON rowship.resolution
+  FOR EACH ROW WHEN (NEW.keep <> 'merged') EXECUTE FUNCTION rowship.resolve_key_changes();
+
 -- Returns whether the winner, of which winner_stamp has the stamp columns, was edited again after the conflict. Null if unknown.
 -- An office can get a later edit before the loser, so an unchanged winner proves nothing unless this office saved it.
 -- No ancestor of a winner with the loser's version outranks the loser, so its author has not seen the conflict.
@@ -53,7 +85,8 @@ CREATE OR REPLACE VIEW rowship.conflict_detail WITH (security_barrier) AS
 SELECT e.conflict_id, t.relation, e.row_key, e.losing_row, e.losing_row || coalesce(e.exact_values, '{}') AS losing_values,
   e.kind, e.detected_at, e.origin AS losing_origin, e.edited_at AS losing_edited_at,
   CASE WHEN r.conflict_id IS NOT NULL THEN 'resolved' WHEN NOT e.is_reported THEN 'provisional'
-    WHEN e.is_head THEN 'open' ELSE 'superseded' END AS state,
+    WHEN e.is_head AND NOT EXISTS (SELECT FROM rowship.key_change_eviction k WHERE k.conflict_id = e.conflict_id OFFSET 0) THEN 'open'
+    ELSE 'superseded' END AS state,
   -- Offices can have seen different colliders, so a resolved eviction shows the one that its resolution found.
   e.colliders, coalesce(CASE WHEN e.colliders IS NULL OR p.row_values IS NULL THEN e.colliders -> 0 -> 'key' ELSE (
     SELECT jsonb_object_agg(name, p.row_values -> name) FROM unnest(rowship.get_key_columns(t.relation)) name

@@ -41,6 +41,8 @@ BEGIN
   IF NOT has_any_column_privilege(role_name, relation, 'INSERT, UPDATE') AND NOT has_table_privilege(role_name, relation, 'DELETE') THEN
     RAISE insufficient_privilege USING MESSAGE = format('acquiring a token of %s needs INSERT, UPDATE or DELETE on it', relation);
   END IF;
+  PERFORM rowship.refuse_non_writer(t.relation, t.writers) FROM rowship.replicated_table t
+  WHERE t.relation = check_token_privilege.relation AND NOT t.writers -> 'offices' @> '[{"id": ${office_id}}]';
 END $$;
 
 -- Returns the new request's ID, or null if none of the tables has tokens.

@@ -18,7 +18,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifi
     UNION ALL
     SELECT indexrelid::text, format('DROP INDEX %s', indexrelid::regclass), pg_get_indexdef(indexrelid), true
     FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-    WHERE indrelid IN (TABLE member) AND NOT (indisunique OR indisexclusion OR relispartition) AND (indexprs IS NOT NULL OR indpred IS NOT NULL
+    WHERE indrelid IN (TABLE member) AND NOT (indisunique OR indisexclusion OR relispartition OR relname ~ '^rowship_build_[0-9]+$') AND (indexprs IS NOT NULL OR indpred IS NOT NULL
       OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey) AND attlen < 0))
     UNION ALL
     SELECT concat_ws(' ', attrelid, attnum), format('ALTER TABLE %s ALTER %I DROP NOT NULL', attrelid::regclass, attname), '', true

@@ -6,6 +6,19 @@ BEGIN
     MESSAGE = format('%s on the replicated table %s is refused: %s', TG_OP, TG_RELID::regclass, TG_ARGV[0]);
 END $$;
 
+-- The argument is the agent's application name. Each applied statement plans its trigger's WHEN clause anew, so most of the condition is here.
+CREATE OR REPLACE FUNCTION rowship.refuse_nested_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('rowship.runs_queued_update', true) = 'on' THEN
+    PERFORM set_config('rowship.runs_queued_update', '', true);
+  ELSIF current_setting('application_name') = TG_ARGV[0] OR NOT rowship.is_internal_write() THEN
+    RAISE feature_not_supported USING MESSAGE = format('%s on the replicated table %s is refused: an ENABLE ALWAYS or ENABLE REPLICA trigger'
+      ' wrote to it while a change was applied, by Rowship or a subscription; make it an ordinary trigger, or write from a client,'
+      ' whose writes replicate', TG_OP, TG_RELID::regclass);
+  END IF;
+  RETURN NULL;
+END $$;
+
 CREATE OR REPLACE FUNCTION rowship.is_application_outside_head() RETURNS boolean LANGUAGE sql STABLE
 RETURN NOT EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0)
   AND current_user <> (SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = 'rowship.local_state'::regclass);
@@ -14,11 +27,21 @@ RETURN NOT EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id()
 CREATE OR REPLACE FUNCTION rowship.is_reindex_copy(i pg_index) RETURNS boolean LANGUAGE sql STABLE
 RETURN NOT i.indisvalid AND (SELECT relname ~ '_cc(new|old)[0-9]*$' AND relkind = 'i' FROM pg_class WHERE oid = i.indexrelid);
 
+-- Also covers the index that an office builds for a migration, until it has its name. See IndexSession.
+CREATE OR REPLACE FUNCTION rowship.is_transient_index(i pg_index) RETURNS boolean LANGUAGE sql STABLE
+RETURN rowship.is_reindex_copy(i) OR (SELECT relname ~ '^rowship_build_[0-9]+$' FROM pg_class WHERE oid = i.indexrelid);
+
 -- Returns the table, the kind and the key columns of an index.
 CREATE OR REPLACE FUNCTION rowship.describe_index(i pg_index) RETURNS text LANGUAGE sql STABLE
 RETURN concat_ws(' ', i.indrelid::regclass, i.indisprimary, i.indisunique, i.indnullsnotdistinct, i.indpred IS NULL,
   ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[n])
     FROM generate_series(0, i.indnkeyatts - 1) n ORDER BY n));
+
+-- Returns the constraint of each placeholder among the table's partitions. See PartitionExpiry.
+CREATE OR REPLACE FUNCTION rowship.list_expiry_checks(relation regclass) RETURNS SETOF pg_constraint LANGUAGE sql STABLE ROWS 1 AS $$
+  SELECT k.* FROM pg_partition_tree(relation) JOIN pg_constraint k ON conrelid = relid
+  WHERE conname = 'partition_has_expired' AND contype = 'c' AND conkey IS NULL AND convalidated;
+$$;
 
 -- Returns what must be equal at all offices. It has no OIDs, expressions or locale order, which a restored dump changes.
 CREATE OR REPLACE FUNCTION rowship.describe_table(relation regclass) RETURNS jsonb
@@ -56,12 +79,12 @@ BEGIN
       -- Different expressions are counted, so an index can be replaced only by way of an exact duplicate.
       SELECT summary || ' ' || count(DISTINCT concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid), indclass, indcollation))
       FROM pg_index, rowship.describe_index(pg_index) summary
-      WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) AND NOT rowship.is_reindex_copy(pg_index) GROUP BY summary ORDER BY 1),
+      WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) AND NOT rowship.is_transient_index(pg_index) GROUP BY summary ORDER BY 1),
     'unique or exclusion constraints'' operators, collations or deferral', ARRAY(
       SELECT DISTINCT concat_ws(' ', rowship.describe_index(i), indimmediate, indcollation::oid[]::regcollation[],
         ARRAY(SELECT (SELECT opcname FROM pg_opclass WHERE oid = class_oid) FROM unnest(indclass) class_oid),
         (SELECT conexclop::regoperator[] FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype = 'x')) COLLATE "C"
-      FROM pg_index i WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) AND indisvalid ORDER BY 1),
+      FROM pg_index i WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) AND indisvalid AND NOT rowship.is_transient_index(i) ORDER BY 1),
     'column types', ARRAY(
       SELECT concat_ws(' ', type_oid::regtype,
         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = type_oid ORDER BY enumsortorder),
@@ -70,9 +93,10 @@ BEGIN
       FROM unnest(types) type_oid ORDER BY 1),
     'check or not-null constraints', ARRAY(
       SELECT 'constraint ' || conname FROM pg_constraint WHERE contype IN ('c', 'x') AND (conrelid = relation OR contypid = ANY (types))
+      UNION SELECT 'expiry ' || conrelid::regclass FROM rowship.list_expiry_checks(relation)
       UNION SELECT 'not null ' || attname FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND attnotnull
       UNION SELECT 'not null ' || oid::regtype FROM pg_type WHERE oid = ANY (types) AND typnotnull ORDER BY 1),
-    'deferrability of a constraint', EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (tree) AND NOT indimmediate AND NOT rowship.is_reindex_copy(pg_index)),
+    'deferrability of a constraint', EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (tree) AND NOT indimmediate AND NOT rowship.is_transient_index(pg_index)),
     'references that depend on the time zone', ARRAY(SELECT column_name FROM rowship.find_unstable_references(relation) ORDER BY 1),
     'cascades into local tables', ARRAY(SELECT rowship.get_local_cascades(relation)));
 END $$;
@@ -92,7 +116,7 @@ $$;
 CREATE OR REPLACE FUNCTION rowship.refuse_ddl(cause text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE feature_not_supported USING MESSAGE = cause || '; change replicated tables with "rowship schema apply"',
-    HINT = 'Run "rowship schema apply FILE" or "rowship table remove TABLE" at the head office. Write an index there without CONCURRENTLY. A partition cannot be dropped or detached; DELETE its rows.';
+    HINT = 'Run "rowship schema apply FILE" or "rowship table remove TABLE" at the head office. That file can have CREATE INDEX CONCURRENTLY. Drop a partition there with "rowship partition expire PARTITION", or DELETE its rows.';
 END $$;
 
 -- Refuses a new definition of a function on which a replicated table's generated columns, unique indexes or partition keys depend.

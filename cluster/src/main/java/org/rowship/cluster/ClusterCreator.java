@@ -50,7 +50,7 @@ final class ClusterCreator {
           office ->
               new OfficeBuilder(layout, cluster, office)
                   .createOffice(options.schemaFile(), options.seedFile()));
-      writeUrlFile(cluster);
+      writeUrlFile(layout, cluster);
       Files.delete(layout.getIncompleteMarker());
       cluster.startAll();
       cleanup.cancel();
@@ -144,7 +144,7 @@ final class ClusterCreator {
     state.write(layout.getStateFile());
   }
 
-  private void writeUrlFile(LocalCluster cluster) throws IOException {
+  static void writeUrlFile(ClusterLayout layout, LocalCluster cluster) throws IOException {
     record Urls(String url, String adminUrl) {}
     record UrlFile(String head, Map<String, Urls> offices) {}
     Map<String, Urls> urls = new LinkedHashMap<>();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.rowship.cluster.postgres.Credentials;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.PrivateFiles;
@@ -41,6 +42,12 @@ record ClusterState(
       throw new IOException(file + " has format " + format + "; expected " + FORMAT_VERSION);
     }
     return Json.MAPPER.readValue(file.toFile(), ClusterState.class);
+  }
+
+  ClusterState addMember(Member member) {
+    List<Member> newMembers = Stream.concat(members.stream(), Stream.of(member)).toList();
+    return new ClusterState(
+        format, controlPort, credentials, newMembers, postgresSettings, agentJavaOptions);
   }
 
   void write(Path file) throws IOException {

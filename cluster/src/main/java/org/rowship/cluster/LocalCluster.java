@@ -22,6 +22,7 @@ import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.cluster.proxy.LinkControl;
 import org.rowship.cluster.proxy.LinkProxy;
 import org.rowship.cluster.proxy.LinkTraffic;
+import org.rowship.core.subset.Subscription;
 import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
@@ -107,7 +108,7 @@ public final class LocalCluster {
     Convergence.awaitConvergence(OfficeDirectory.open(getHead().getDirectory()), timeout);
   }
 
-  /** Returns the network that the cluster was created with, before any membership change. */
+  /** Returns the network that the cluster was created with, and the offices that it has added. */
   public NetworkConfig getNetwork() {
     return network;
   }
@@ -153,11 +154,7 @@ public final class LocalCluster {
     boolean wasStopped = proxy.getState() == ManagedProcess.State.STOPPED;
     try {
       for (ClusterState.Member member : state.members()) {
-        links.resetLink(
-            member.name(),
-            member.computeSocksPort(),
-            member.computeListenPort(),
-            getOffice(member.name()).getDirectory());
+        resetLink(member);
       }
       startProxy();
       Parallel.forEach(offices.values(), office -> office.resume(ProcessKind.BOTH));
@@ -173,6 +170,25 @@ public final class LocalCluster {
     } finally {
       cleanup.cancel();
     }
+  }
+
+  /** Invites and starts a new office. Only the returned cluster has that office. */
+  public LocalCluster addOffice(String officeName, String parentName, Subscription subscription)
+      throws IOException {
+    checkProxyStarted();
+    resetLink(new OfficeAdder(layout, this).addMember(officeName, parentName, subscription));
+    LocalCluster extended = new LocalCluster(layout);
+    extended.start(officeName, ProcessKind.BOTH);
+    ClusterCreator.writeUrlFile(layout, extended);
+    return extended;
+  }
+
+  private void resetLink(ClusterState.Member member) throws IOException {
+    links.resetLink(
+        member.name(),
+        member.computeSocksPort(),
+        member.computeListenPort(),
+        layout.getOfficeDirectory(member.name()));
   }
 
   /** Starts an office's stopped processes. An office without a directory is rebuilt first. */

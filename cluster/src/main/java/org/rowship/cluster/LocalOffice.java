@@ -20,6 +20,7 @@ import org.rowship.cluster.postgres.PostgresServer;
 import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ManagedProcess;
 import org.rowship.core.route.RouteDelays;
+import org.rowship.platform.config.JvmProfile;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Database;
 import org.rowship.storage.catalog.LocalState;
@@ -82,8 +83,11 @@ public final class LocalOffice {
 
   /** Sends SIGKILL, and returns when the processes have ended. */
   public void kill(ProcessKind kind) throws IOException {
-    for (ManagedProcess process : getProcesses(kind)) {
-      process.kill();
+    if (kind != ProcessKind.DATABASE) {
+      agent.kill();
+    }
+    if (kind != ProcessKind.AGENT) {
+      server.kill();
     }
   }
 
@@ -105,7 +109,7 @@ public final class LocalOffice {
     server.process().stop("INT", STOP_TIMEOUT);
   }
 
-  /** Stops both processes without a checkpoint. Unlike SIGKILL, this frees the shared memory. */
+  /** Stops both processes without a checkpoint. */
   void stopImmediately() throws IOException {
     agent.kill();
     server.process().stop("QUIT", STOP_TIMEOUT);
@@ -129,10 +133,11 @@ public final class LocalOffice {
 
   void startAgent() throws IOException {
     if (agent.getState() == ManagedProcess.State.STOPPED) {
-      List<String> options =
-          new ArrayList<>(
-              Resources.readLines(
-                  Resources.getResource("agent-jvm.options"), StandardCharsets.UTF_8));
+      JvmProfile profile = JvmProfile.openFile(getDirectory()).read().orElse(JvmProfile.STANDARD);
+      List<String> options = new ArrayList<>();
+      for (String name : List.of("agent-jvm.options", profile.getOptionsFileName())) {
+        options.addAll(Resources.readLines(Resources.getResource(name), StandardCharsets.UTF_8));
+      }
       options.removeIf(line -> !line.startsWith("-"));
       if (state.members().size() > 2) {
         // Each agent would size its heap as if it had the host to itself.

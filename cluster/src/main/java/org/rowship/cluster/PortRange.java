@@ -27,6 +27,9 @@ public final class PortRange {
 
   private static final int MAX_PORT = 65535;
 
+  /** Not {@code java.io.tmpdir}, which can differ between the processes that share the ports. */
+  private static final Path LOCK_DIRECTORY = Path.of("/tmp");
+
   /** Stays open, because closing any channel of a file releases all of a process's locks. */
   private static @Nullable FileChannel lockChannel;
 
@@ -88,7 +91,7 @@ public final class PortRange {
       String fileName = "rowship-ports-" + System.getProperty("user.name") + ".lock";
       lockChannel =
           FileChannel.open(
-              Path.of(System.getProperty("java.io.tmpdir"), fileName),
+              LOCK_DIRECTORY.resolve(fileName),
               StandardOpenOption.CREATE,
               StandardOpenOption.WRITE,
               LinkOption.NOFOLLOW_LINKS);

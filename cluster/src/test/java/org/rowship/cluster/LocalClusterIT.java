@@ -89,7 +89,13 @@ class LocalClusterIT {
       cluster.runCommand("cluster", "resume", "hub-1").assertSuccess();
       Sql.execute(connection, "INSERT INTO item VALUES (3)");
 
+      Path pidFile =
+          cluster.getOffice("hub-1").getServer().dataDirectory().resolve("postmaster.pid");
+      String segmentId = Files.readAllLines(pidFile).get(6).replaceFirst(".* ", "");
+      String segmentLine = "(?m)^ *-?\\d+ +" + segmentId + " ";
+      assertThat(readSharedMemorySegments()).containsPattern(segmentLine);
       cluster.runCommand("cluster", "kill", "hub-1").assertSuccess();
+      assertThat(readSharedMemorySegments()).doesNotContainPattern(segmentLine);
       assertThat(readProcessState(backendPid)).isIn("", "Z");
     }
     cluster.runCommand("cluster", "start", "hub-1").assertSuccess();
@@ -170,6 +176,10 @@ class LocalClusterIT {
     return ProcessHandle.allProcesses()
         .filter(process -> readProcFile(process.pid(), "cmdline").contains(directory))
         .toList();
+  }
+
+  private static String readSharedMemorySegments() throws IOException {
+    return Files.readString(Path.of("/proc/sysvipc/shm"));
   }
 
   private static String readProcessState(long pid) {

@@ -3,10 +3,15 @@ package org.rowship.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rowship.cluster.process.Commands;
 
 class PortRangeTest {
   @Test
@@ -25,6 +30,26 @@ class PortRangeTest {
       assertThatCode(() -> PortRange.checkPortsFree(port, 1)).doesNotThrowAnyException();
     }
     search.get();
+  }
+
+  @Test
+  void reservationHoldsForAProcessWithAnotherTemporaryDirectory(@TempDir Path directory)
+      throws Exception {
+    List<String> command =
+        Commands.buildJavaCommand(
+            List.of("-Djava.io.tmpdir=" + directory),
+            PortReserver.class.getName(),
+            String.valueOf(PortRange.reservePorts(1)));
+    assertThat(Commands.runCommand(command.toArray(String[]::new))).contains("reserved: false");
+  }
+
+  static final class PortReserver {
+    private PortReserver() {}
+
+    public static void main(String[] arguments) throws IOException {
+      System.out.println(
+          "reserved: " + PortRange.tryReservePorts(Integer.parseInt(arguments[0]), 1));
+    }
   }
 
   @Test

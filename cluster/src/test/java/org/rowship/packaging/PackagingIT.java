@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rowship.cluster.process.Commands;
+import org.rowship.platform.config.JvmProfile;
 
 /** Runs the packages that {@code mvn package} has built, outside the checkout. */
 class PackagingIT {
@@ -37,6 +38,23 @@ class PackagingIT {
         .isEqualTo("Rowship " + VERSION);
     assertThat(directory.resolve("a b/rowship-" + VERSION))
         .isDirectoryContaining("glob:**/LICENSE");
+  }
+
+  @Test
+  void theLauncherStartsAnAgentWithTheProfileInItsDirectory() throws IOException {
+    runScript("tar -xzf \"$TARGET/rowship-$VERSION.tar.gz\" --strip-components 1");
+    for (JvmProfile profile : JvmProfile.values()) {
+      JvmProfile.openFile(directory.resolve("an office")).write(profile);
+      assertThat(printAgentProperties("--directory 'an office'"))
+          .contains("rowship.jvmProfile = " + profile);
+    }
+    assertThat(printAgentProperties("--directory=missing"))
+        .contains("rowship.jvmProfile = STANDARD");
+  }
+
+  private String printAgentProperties(String arguments) throws IOException {
+    return runScript(
+        "ROWSHIP_JAVA_OPTIONS=-XshowSettings:properties bin/rowship run --help " + arguments);
   }
 
   @Test

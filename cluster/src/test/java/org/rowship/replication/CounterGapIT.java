@@ -143,8 +143,8 @@ final class CounterGapIT {
   @ValueSource(
       strings = {
         "SET LOCAL rowship.counter_window = 'block'",
-        "SELECT set_config('rowship.counter_window', (_counter - 1)::text, true) FROM item WHERE id = 1",
-        "SET LOCAL rowship.counter_window = 1000000000",
+        "SET LOCAL rowship.is_drawing_block = on",
+        "SAVEPOINT s; UPDATE item SET amount = amount + 1 WHERE id = 1; ROLLBACK TO s",
         "SAVEPOINT s; INSERT INTO item SELECT generate_series(400001, 401500); ROLLBACK TO s; SET LOCAL rowship.counter_window = 'block'"
       })
   void changeWithAnOverwrittenWindowIsDelivered(String statement) throws Exception {
@@ -180,6 +180,21 @@ final class CounterGapIT {
     }
     Fixtures.waitUntilAppliedInOrder(cluster, "head", id, id + 1, id + 2);
     cluster.execute("depot", "DELETE FROM event WHERE id >= " + id);
+  }
+
+  @Test
+  void sequencesCanBeDiscardedAfterEachKindOfBulkStatement() throws Exception {
+    cluster.execute(
+        "depot",
+        """
+        DO $$ BEGIN
+          INSERT INTO item SELECT generate_series(500001, 502000); DISCARD SEQUENCES;
+          UPDATE item SET amount = 1 WHERE id BETWEEN 500001 AND 502000; DISCARD SEQUENCES;
+          DELETE FROM item WHERE id BETWEEN 500002 AND 502000; DISCARD SEQUENCES;
+          UPDATE item SET amount = 2 WHERE id = 500001;
+        END $$""");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("head", Fixtures.selectAmount(500001))).isEqualTo(2);
   }
 
   @Test

@@ -43,7 +43,7 @@ class PromotionIT {
       // An agent can also leave the old primary without writing the halt there.
       cluster.executeAsAdmin(HUB, "DELETE FROM rowship.halt");
       cluster.kill(HUB, ProcessKind.AGENT);
-      standby.server().process().kill();
+      standby.server().kill();
       cluster.runCommand("run", "--office", HUB).assertFailure("former primary");
       assertThat(cluster.queryString(HUB, "SELECT rowship.are_tokens_resumed()")).isEqualTo("f");
       cluster.runCommand("office", "recover", "--office", HUB).assertSuccess();

@@ -49,6 +49,20 @@ class ReceiptIT {
     }
   }
 
+  /** A backend outlives the checkpointer for a moment in a crash, which this simulates. */
+  @Test
+  void waitWithoutACheckpointerReturnsNull() throws Exception {
+    try (Connection connection = cluster.connectAsAdmin("hub-1")) {
+      connection.setAutoCommit(false);
+      Sql.execute(
+          connection,
+          "SET LOCAL session_replication_role = replica; CREATE OR REPLACE FUNCTION rowship.get_crash_epoch() RETURNS bigint LANGUAGE sql STABLE RETURN NULL::bigint");
+      assertThat(Sql.queryBoolean(connection, "SELECT rowship.wait_until_reached('head') IS NULL"))
+          .isTrue();
+      connection.rollback();
+    }
+  }
+
   @Test
   void waitNeedsNoReceiptAtAnyLevel() throws Exception {
     for (String office : cluster.getOfficeNames()) {

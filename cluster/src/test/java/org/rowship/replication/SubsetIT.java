@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
@@ -40,7 +39,9 @@ class SubsetIT {
       CREATE TABLE scan (
         shipment_id int, from_site int, to_site smallint, PRIMARY KEY (to_site, shipment_id, from_site),
         FOREIGN KEY (shipment_id, from_site, to_site) REFERENCES shipment ON UPDATE CASCADE ON DELETE CASCADE);
-      CREATE TABLE town (street text, "Name" varchar(20), PRIMARY KEY (street, "Name")) PARTITION BY LIST ("Name");
+      CREATE FUNCTION get_initial(street text) RETURNS text IMMUTABLE LANGUAGE sql RETURN left(street, 1);
+      CREATE TABLE town (street text, "Name" varchar(20), initial text GENERATED ALWAYS AS (get_initial(street)) STORED,
+        PRIMARY KEY (street, "Name")) PARTITION BY LIST ("Name");
       CREATE TABLE town_default PARTITION OF town DEFAULT;
       """;
 
@@ -52,15 +53,14 @@ class SubsetIT {
       INSERT INTO town VALUES ('Žalec', 'Celje'), ('Main', 'Žalec'), ('Old', 'Žalec'), ('Old', '20');
       """;
 
+  private static final String WITHOUT_GUARDS = "SET session_replication_role = replica; ";
+
   private static final String OPEN_CONFLICTS =
       "SELECT kind || ' ' || (row_key ->> 'id') FROM rowship.conflict WHERE state = 'open' ORDER BY 1";
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(OFFICES, TABLES, SCHEMA)
-          .withSeed(SEED)
-          .withUnreleasedFeatures(UnreleasedFeature.SUBSETS)
-          .withExpectedDamage();
+      new TestCluster(OFFICES, TABLES, SCHEMA).withSeed(SEED).withExpectedDamage();
 
   @Test
   void depotGetsExactlyItsRowsOfSmallAndLargeTransactions() throws Exception {
@@ -182,12 +182,9 @@ class SubsetIT {
         "INSERT INTO job VALUES (1, 10), (2, 20); INSERT INTO task VALUES (1, 1), (2, 2); INSERT INTO step VALUES (1, 1), (2, 2)");
     String[] command = {"table", "add", "step", "task", "job", "--scope", "\"Site\""};
 
-    String script =
-        cluster
-            .runCommand(ObjectArrays.concat(command, "--dry-run"))
-            .assertFailure("obstacles: 3, with a fix: 3")
-            .stdout();
-    cluster.applyMigration(script).assertSuccess();
+    CommandResult dryRun = cluster.runCommand(ObjectArrays.concat(command, "--dry-run"));
+    assertThat(dryRun.assertSuccess().stderr()).contains("obstacles: 3, with a fix: 3");
+    cluster.applyMigration(dryRun.stdout()).assertSuccess();
     cluster.runCommand(command).assertSuccess();
     cluster.waitUntilConverged();
     cluster.execute(
@@ -208,7 +205,7 @@ class SubsetIT {
   }
 
   @Test
-  void concurrentReroutesAreOpenConflictsAtTheFullOffices() throws Exception {
+  void concurrentReroutesAreOneOpenConflictAtTheFullOffices() throws Exception {
     cluster.execute("head", "INSERT INTO shipment VALUES (50, 30, 30)");
     cluster.waitUntilConverged();
     cluster.kill("hub-1", ProcessKind.AGENT);
@@ -217,8 +214,9 @@ class SubsetIT {
     cluster.start("hub-1", ProcessKind.AGENT);
     cluster.runCommand("wait").assertSuccess();
 
-    assertThat(cluster.queryStrings("head", OPEN_CONFLICTS))
-        .containsExactly("concurrent_edit 50", "unique_violation 50");
+    assertThat(cluster.queryStrings("head", OPEN_CONFLICTS)).containsExactly("unique_violation 50");
+    assertThat(cluster.runCommand("conflict", "list").assertSuccess().stdout())
+        .doesNotContain("concurrent_edit");
     assertThat(cluster.queryString("depot-1", "SELECT to_site FROM shipment WHERE id = 50"))
         .isEqualTo("10");
     cluster.runCommand("verify").assertSuccess();
@@ -232,6 +230,65 @@ class SubsetIT {
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryStrings(office, OPEN_CONFLICTS)).as(office).isEmpty();
     }
+  }
+
+  @Test
+  void concurrentReroutesStayOpenWhenTheirEvictionEndsWithoutAResolution() throws Exception {
+    cluster.execute("head", "INSERT INTO shipment VALUES (51, 30, 30)");
+    cluster.waitUntilConverged();
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.execute("hub-1", "UPDATE shipment SET to_site = 31 WHERE id = 51");
+    cluster.execute("head", "UPDATE shipment SET to_site = 32 WHERE id = 51");
+    cluster.start("hub-1", ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    cluster.execute("head", "UPDATE shipment SET id = 52 WHERE id = 51");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM shipment WHERE id IN (51, 52)", 2);
+
+    assertThat(cluster.queryStrings("head", OPEN_CONFLICTS)).containsExactly("concurrent_edit 51");
+    cluster.execute(
+        "head",
+        "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE state = 'open'");
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void verifyComparesGeneratedColumnsWithADepot() throws Exception {
+    String definition =
+        "CREATE OR REPLACE FUNCTION get_initial(street text) RETURNS text IMMUTABLE LANGUAGE sql RETURN %s";
+    cluster.executeAsAdmin("depot-2", WITHOUT_GUARDS + definition.formatted("'?'"));
+    cluster.execute("head", "INSERT INTO town VALUES ('New', '20')");
+    cluster.waitUntilValue("depot-2", "SELECT count(*) FROM town WHERE initial = '?'", 1);
+    cluster.executeAsAdmin("depot-2", WITHOUT_GUARDS + definition.formatted("left(street, 1)"));
+
+    CommandResult result = cluster.runCommand("verify", "--json");
+    cluster.execute("head", "DELETE FROM town WHERE street = 'New'");
+    cluster.waitUntilConverged();
+    assertThat(result.parseJson().get("differences").findValuesAsText("street"))
+        .containsExactly("New");
+  }
+
+  @Test
+  void depotKeepsItsOwnSegmentsUntilTheHeadOfficeHasThem() throws Exception {
+    for (int id : List.of(80, 81)) {
+      cluster.execute("head", "INSERT INTO shipment VALUES (%d, 10, 30)".formatted(id));
+      cluster.waitUntilConverged();
+    }
+    cluster.kill("head", ProcessKind.AGENT);
+    long startPosition = cluster.queryLong("depot-1", "SELECT max(position) FROM rowship.segment");
+    for (int stage : List.of(1, 2)) {
+      cluster.execute("depot-1", "UPDATE shipment SET stage = %d WHERE id = 80".formatted(stage));
+      cluster.waitUntilValue("hub-1", "SELECT stage FROM shipment WHERE id = 80", stage);
+    }
+    String ownSegments =
+        "SELECT position FROM rowship.segment WHERE lane = 3 AND position > %d ORDER BY 1"
+            .formatted(startPosition);
+    List<String> ownPositions = cluster.queryStrings("depot-1", ownSegments);
+    cluster.executeAsAdmin("depot-1", "UPDATE rowship.retention SET recent_log_bytes = 0");
+    cluster.waitUntilValue(
+        "depot-1", "SELECT count(*) <= 1 FROM rowship.segment WHERE lane = 1", "t");
+
+    assertThat(cluster.queryStrings("depot-1", ownSegments)).isNotEmpty().containsAll(ownPositions);
+    cluster.executeAsAdmin("depot-1", "UPDATE rowship.retention SET recent_log_bytes = DEFAULT");
   }
 
   @Test

@@ -134,6 +134,13 @@ final class PostgresStorageIT extends StorageContract {
         connection, "SELECT count(*) > 0 FROM item WHERE id = ?", transactionId);
   }
 
+  @Override
+  void stageRows(long requestId, VersionVector ids) throws SQLException {
+    connection.setAutoCommit(false);
+    super.stageRows(requestId, ids);
+    connection.setAutoCommit(true);
+  }
+
   private long readOrigin() throws SQLException {
     return Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
   }

@@ -10,20 +10,13 @@ import java.nio.file.Path;
 import org.rowship.app.cli.Main;
 import org.rowship.cluster.process.Commands;
 import org.rowship.platform.config.Json;
-import org.rowship.platform.config.UnreleasedFeature;
 
 /** The outcome of one run of the {@code rowship} command. */
 public record CommandResult(int exitCode, String stdout, String stderr) {
   public static ProcessBuilder createRowshipBuilder(String... arguments) {
     PackagedJvm.selectForChildProcesses();
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            Commands.buildJavaCommand(PackagedJvm.OPTIONS, Main.class.getName(), arguments));
-    String unreleasedFeatures = System.getProperty(UnreleasedFeature.SETTING_NAME);
-    if (unreleasedFeatures != null) {
-      builder.environment().put(UnreleasedFeature.SETTING_NAME, unreleasedFeatures);
-    }
-    return builder;
+    return new ProcessBuilder(
+        Commands.buildJavaCommand(PackagedJvm.OPTIONS, Main.class.getName(), arguments));
   }
 
   /** Runs the command in a new JVM. */

@@ -2,16 +2,21 @@ package org.rowship.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import org.rowship.core.topology.Office;
+import org.rowship.core.version.VersionVector;
 import org.rowship.operations.comparison.ComparisonProtocol;
 import org.rowship.operations.comparison.RowDifference;
 import org.rowship.operations.comparison.SnapshotSet;
 import org.rowship.operations.comparison.TableComparison;
 import org.rowship.operations.comparison.Transport;
+import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.storage.store.ComparisonRequests;
 
 /** Compares the copies of all tables through the agents. */
 public final class Comparisons {
@@ -33,6 +38,17 @@ public final class Comparisons {
       snapshots.requireAllOffices();
       return result;
     }
+  }
+
+  /** Completes each office's comparisons, outside the time budget. */
+  public static void runAntiEntropy(TestCluster cluster) throws Exception {
+    for (String office : cluster.getOfficeNames()) {
+      try (Connection connection = cluster.connectAsAdmin(office)) {
+        ComparisonRequests.recordRepair(connection, Office.NONE, 0, VersionVector.EMPTY);
+      }
+    }
+    Convergence.awaitConvergence(
+        OfficeDirectory.open(cluster.getOffice("head").getDirectory()), TestCluster.TIMEOUT);
   }
 
   /** Opens a snapshot at each office. The caller closes the set. */

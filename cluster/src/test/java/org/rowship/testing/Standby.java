@@ -41,7 +41,7 @@ public record Standby(PostgresServer server) implements AutoCloseable {
           "SELECT count(backend_xmin) FROM pg_stat_activity WHERE backend_type = 'walsender' AND datname IS NULL",
           1);
     } catch (Exception | AssertionError e) {
-      server.process().kill();
+      server.kill();
       throw e;
     }
     return new Standby(server);
@@ -49,6 +49,6 @@ public record Standby(PostgresServer server) implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    server.process().kill();
+    server.kill();
   }
 }

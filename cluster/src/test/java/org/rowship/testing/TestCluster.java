@@ -3,7 +3,6 @@ package org.rowship.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -42,10 +41,10 @@ import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.core.topology.Office;
 import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.admin.AdminClient;
+import org.rowship.platform.config.ForcedThinLinks;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.TableConfig;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -96,7 +95,6 @@ public final class TestCluster
   private final Map<String, Path> officePostgresBins = new ConcurrentHashMap<>();
   private final List<String> agentJavaOptions = new ArrayList<>(PackagedJvm.OPTIONS);
   private String seed = "";
-  private String unreleasedFeatures;
   private boolean expectsDamage;
   private ReleasedVersion releasedVersion = ReleasedVersion.FORMAT_1;
   private Path directory;
@@ -140,12 +138,9 @@ public final class TestCluster
     return this;
   }
 
-  /**
-   * Enables the features in this JVM, the agents and the commands, from the start until the close.
-   */
-  public TestCluster withUnreleasedFeatures(UnreleasedFeature... features) {
-    unreleasedFeatures = Joiner.on(',').join(features);
-    return withAgentJavaOption("-D" + UnreleasedFeature.SETTING_NAME + "=" + unreleasedFeatures);
+  /** Makes each agent use the encodings for a thin link, whatever its links' speed. */
+  public TestCluster withForcedThinLinks() {
+    return withAgentJavaOption("-D" + ForcedThinLinks.SETTING_NAME + "=true");
   }
 
   /** Without this, each test fails if anti-entropy has repaired a row or found one that differs. */
@@ -225,9 +220,6 @@ public final class TestCluster
 
   private TestCluster start(ThrowingSupplier<LocalCluster> creation) throws IOException {
     PackagedJvm.selectForChildProcesses();
-    if (unreleasedFeatures != null) {
-      System.setProperty(UnreleasedFeature.SETTING_NAME, unreleasedFeatures);
-    }
     directory = Files.createTempDirectory("rowship-test-");
     cleanup = ExitCleanup.register(this::destroyCluster);
     try {
@@ -501,9 +493,6 @@ public final class TestCluster
   public void close() throws IOException {
     if (cleanup != null) {
       cleanup.runNow();
-    }
-    if (unreleasedFeatures != null) {
-      System.clearProperty(UnreleasedFeature.SETTING_NAME);
     }
   }
 

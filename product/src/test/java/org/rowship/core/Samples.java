@@ -19,6 +19,8 @@ import org.rowship.core.segment.FilteredSample;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.shipping.History;
+import org.rowship.core.shipping.Marker;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
@@ -89,7 +91,8 @@ public final class Samples {
               random.nextBoolean()
                   ? ChangeId.NONE
                   : new ChangeId(random.nextLong(1L << 60), random.nextLong(1L << 62)),
-              createKind(random)));
+              createKind(random),
+              index % 3 == 2 ? -index : index % 4));
     }
     return changes;
   }
@@ -167,11 +170,22 @@ public final class Samples {
     Subscription subscription = Subscription.of(List.of("10", "Žalec"));
     return List.of(
         new Message.Hello(ORIGIN, true, createVersionVector(random), Map.of(random.nextLong(), 3)),
+        new Message.Markers(
+            List.of(
+                new Marker(
+                    ORIGIN,
+                    random.nextBoolean(),
+                    createVersionVector(random),
+                    List.of(new History.Sample(new ChangeId(ORIGIN, 2), random.nextLong())),
+                    createVersionVector(random))),
+            List.of(ORIGIN),
+            random.nextBoolean()),
         new Message.ChangedOrigins(List.of(ORIGIN, random.nextLong())),
         new Message.ShortHello(
             new Message.Hello(ORIGIN, false, createVersionVector(random), Map.of()),
             createVersionVector(random).getDigest()),
         new Message.Acknowledgement(random.nextLong(Long.MAX_VALUE), random.nextInt(1_000_000)),
+        new Message.Acknowledgement(7, 0, /* isLogged= */ false),
         new Message.Progress(
             false,
             true,
@@ -201,6 +215,16 @@ public final class Samples {
         new Message.SegmentData(
             new Segment(ORIGIN, createCounters(random), 5, 500, new byte[0], chunkedPayload)),
         new Message.Chunk(random.nextLong(), random.nextInt(99), createBytes(random, 50)),
+        new Message.DeltaBatch(createBytes(random, 50)),
+        new Message.PayloadBlock(
+            random.nextLong(),
+            random.nextInt(99),
+            2,
+            new Message.DeltaBatch(createBytes(random, 50))),
+        new Message.RowRequest(random.nextInt(999), List.of(0, 1, 2 + random.nextInt(999))),
+        new Message.RowReply(createBytes(random, 50)),
+        new Message.BatchPreference(true),
+        new Message.ColumnMismatch(random.nextInt(), random.nextLong()),
         new Message.SnapshotOffer(createVersionVector(random)),
         new Message.SnapshotRequest(createVersionVector(random)),
         new Message.SnapshotStart(header),

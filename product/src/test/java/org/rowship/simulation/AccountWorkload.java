@@ -80,7 +80,7 @@ final class AccountWorkload {
         new Change(
             KEY,
             KEY.tableId(),
-            Samples.createImage(new byte[1]),
+            Samples.createImage(new byte[1], null),
             new Stamp(id, 1, 0, 0, 0),
             ChangeId.NONE);
     accounts.recordEdit(change, Account.INITIAL, 0);

@@ -92,15 +92,7 @@ final class Agent implements OfficeProgress {
     capture = new Capture(server, log, writer);
 
     TransferContext context =
-        new TransferContext(
-            officeId,
-            log,
-            applied,
-            marks,
-            routes,
-            taskStarter,
-            ticker,
-            /* minRelayedRowCount= */ 0);
+        new TransferContext(officeId, log, applied, marks, routes, taskStarter, ticker);
     applier = new FakeApplier(server, context);
     retention = new Retention(server, context, historyStore);
     snapshotSender =
@@ -110,7 +102,9 @@ final class Agent implements OfficeProgress {
     historyGuard =
         new HistoryGuard(
             new HistoryContext(this, log, marks, historyStore, sampleClient, ticker),
-            this::captureCommitted);
+            this::captureCommitted,
+            peerId -> awaitLog(),
+            environment.random()::nextLong);
     SubsetContext subsets =
         new SubsetContext(
             getTopology().getSubscription(officeId),
@@ -135,6 +129,8 @@ final class Agent implements OfficeProgress {
             snapshotReceiver,
             new ObservedHistoryCheck(officeId, historyGuard, marks, environment),
             subsets,
+            FakeBaseReader.createContext(server, applied::get),
+            environment.hasThinLinks(),
             ticker);
     peers = new Peers(local, routes, link -> null, taskStarter);
 
@@ -171,6 +167,7 @@ final class Agent implements OfficeProgress {
 
   void commitLog() throws SQLException {
     writer.commitQueuedRequests(storage);
+    environment.trace().checkPayloads(server.getDisk());
     environment.history().checkAppliedVersionVector(server.getDisk());
   }
 
@@ -181,6 +178,16 @@ final class Agent implements OfficeProgress {
       do {
         commitLog();
       } while (capture.captureTransactions(Integer.MAX_VALUE));
+      return Futures.immediateVoidFuture();
+    } catch (SQLException e) {
+      return Futures.immediateFailedFuture(e);
+    }
+  }
+
+  /** Logs all that is queued, for which the production code would wait. */
+  private Future<?> awaitLog() {
+    try {
+      commitLog();
       return Futures.immediateVoidFuture();
     } catch (SQLException e) {
       return Futures.immediateFailedFuture(e);

@@ -15,6 +15,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.conflict.Loser;
 import org.rowship.core.conflict.RowHeads;
+import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadUnion;
 import org.rowship.core.version.VersionVector;
 
@@ -25,16 +26,13 @@ record AntiEntropy(Agent agent, Network network) {
     FakeHistoryStore store = agent.historyStore;
     if (agent.server.environment.history().hasRecoveredRows() && agent.hasRows()) {
       // Each merged snapshot requests a comparison, which only a row recovery needs.
-      agent.getNeighborIds().stream()
-          .map(network::getAgent)
-          .filter(this::isComparable)
-          .forEach(this::tryRepairRows);
+      compareNeighbors();
     }
     if (agent.server.getDisk().requests.isEmpty() || !agent.hasRows()) {
       return false;
     }
+    boolean hasEnded = resolveDisputes(store);
     reassignRequests(store);
-    boolean hasEnded = false;
     for (int peerId : agent.getCandidateNeighborIds()) {
       if (!store.findRequests(peerId).isEmpty() && isComparable(network.getAgent(peerId))) {
         hasEnded |= tryCompleteRequests(store, peerId);
@@ -43,13 +41,43 @@ record AntiEntropy(Agent agent, Network network) {
     return hasEnded;
   }
 
+  /** Models a comparison with each neighbor that no request has asked for. */
+  void compareNeighbors() {
+    agent.getNeighborIds().stream()
+        .map(network::getAgent)
+        .filter(this::isComparable)
+        .forEach(this::tryRepairRows);
+  }
+
+  private boolean resolveDisputes(FakeHistoryStore store) throws Exception {
+    boolean hasEnded = agent.historyGuard.resolveDisputes();
+    store
+        .findRequests(Office.NONE)
+        .forEach(
+            (id, request) -> {
+              request.stagedRows().forEach(this::publishRow);
+              store.deleteRequest(id);
+              for (int peerId :
+                  request.stagedRows().isEmpty() ? List.<Integer>of() : agent.getNeighborIds()) {
+                store.insertRequest(peerId, VersionVector.EMPTY, /* needsStaging= */ false);
+              }
+            });
+    agent.server.database.flushCommits();
+    return hasEnded;
+  }
+
   private void reassignRequests(FakeHistoryStore store) {
     List<Integer> neighborIds = agent.getCandidateNeighborIds();
     new TreeMap<>(agent.server.getDisk().requests)
         .forEach(
             (id, request) -> {
-              if (!neighborIds.isEmpty() && !neighborIds.contains(request.peerId())) {
-                store.writeRequest(id, request.withPeerId(neighborIds.get(0)));
+              if (request.peerId() > 0
+                  && !neighborIds.isEmpty()
+                  && !neighborIds.contains(request.peerId())) {
+                store.writeRequest(
+                    id,
+                    request.withPeerId(
+                        request.stagedRows().isEmpty() ? neighborIds.get(0) : -request.peerId()));
               }
             });
   }

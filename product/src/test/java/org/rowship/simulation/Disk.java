@@ -16,7 +16,9 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History.Sample;
+import org.rowship.core.shipping.Marker;
 import org.rowship.core.subset.Subscription;
+import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.LogAppender;
@@ -40,6 +42,7 @@ final class Disk {
 
   final Map<OwnHistory, VersionVector> ownChanges = new EnumMap<>(OwnHistory.class);
   final Map<Integer, VersionVector> baselines = new TreeMap<>();
+  final List<Marker> markers = new ArrayList<>();
   final Map<Long, ComparisonRequest> requests = new TreeMap<>();
   private final Map<Integer, TreeMap<Long, Sample>> samplesByChannel = new TreeMap<>();
 
@@ -54,6 +57,9 @@ final class Disk {
   int lastTransactionId;
   boolean hasRows;
   Subscription subscription = Subscription.NONE;
+
+  /** The tree file of a recovered office, which counts until its first copy. */
+  Topology recoveredTopology;
 
   /** The office recovers at once, so no copy has this. */
   Halt halt;
@@ -74,6 +80,7 @@ final class Disk {
 
     copy.ownChanges.putAll(ownChanges);
     copy.baselines.putAll(baselines);
+    copy.markers.addAll(markers);
     copy.requests.putAll(requests);
     samplesByChannel.forEach((channel, samples) -> copy.getSamples(channel).putAll(samples));
 
@@ -85,6 +92,7 @@ final class Disk {
     copy.lastTransactionId = lastTransactionId;
     copy.hasRows = hasRows;
     copy.subscription = subscription;
+    copy.recoveredTopology = recoveredTopology;
     copy.visibleIds.addAll(visibleIds);
     copy.lastTransaction = lastTransaction;
     return copy;

@@ -1,5 +1,6 @@
 package org.rowship.simulation;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,12 +11,18 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.Stamp;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 
 /**
  * Checks that a memory rollback loses no edit. It identifies an edit by its stamp, because two
  * edits can have one change ID.
  */
 final class EditHistory {
+  /** Reproduces the known issue L20. See bug-L20-compound-faults.md. */
+  private static final boolean CHECKS_DESTROYED_BASES =
+      Boolean.getBoolean("rowship.simulation.l20");
+
   private final Map<Stamp, Stamp> bases = new HashMap<>();
 
   /** The edits that a disk held just after the rollback, and the later ones. */
@@ -24,6 +31,7 @@ final class EditHistory {
   /** The edits that an office has logged as a conflict since the rollback. */
   private final Set<Stamp> loggedEdits = new HashSet<>();
 
+  private final Set<ChangeId> destroyedBaseIds = new HashSet<>();
   private boolean hasRollback;
 
   boolean hasRollback() {
@@ -45,6 +53,21 @@ final class EditHistory {
     requiredEdits.addAll(collectHeads(disks));
   }
 
+  /**
+   * Exempts each ID of {@code origin} that is not {@code surviving}, while an edit on top of it is.
+   */
+  void recordDestroyedBases(long origin, VersionVector surviving) {
+    bases.forEach(
+        (edit, base) -> {
+          if (!CHECKS_DESTROYED_BASES
+              && base.id().origin() == origin
+              && surviving.contains(edit.id())
+              && !surviving.contains(base.id())) {
+            destroyedBaseIds.add(base.id());
+          }
+        });
+  }
+
   void recordConflict(Change loser) {
     if (hasRollback) {
       loggedEdits.add(loser.stamp());
@@ -54,7 +77,8 @@ final class EditHistory {
   /** Returns the edits that are in no row and no conflict log, and that no such edit builds on. */
   Set<Stamp> findLostEdits(List<Disk> disks) {
     Set<Stamp> lost = new TreeSet<>(requiredEdits);
-    for (Stamp kept : Sets.union(collectHeads(disks), loggedEdits)) {
+    Set<Stamp> exempt = Sets.filter(requiredEdits, edit -> destroyedBaseIds.contains(edit.id()));
+    for (Stamp kept : Iterables.concat(collectHeads(disks), loggedEdits, exempt)) {
       for (Stamp edit = kept; edit != null; edit = bases.get(edit)) {
         lost.remove(edit);
       }

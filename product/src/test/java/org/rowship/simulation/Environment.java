@@ -10,6 +10,7 @@ record Environment(
     History history,
     Membership membership,
     Trace trace,
+    boolean hasThinLinks,
     Fault fault) {
   <T> T pickItem(List<T> items) {
     return items.get(random.nextInt(items.size()));

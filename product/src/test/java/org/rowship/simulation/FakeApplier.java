@@ -86,7 +86,9 @@ final class FakeApplier {
     if (environment.hasFault(Fault.SKIP_DUPLICATE_CHECK)) {
       applied = applied.filterOffice(context.officeId());
     }
-    for (ScheduledBatch batch : scheduler.scheduleBatches(applied, context.ticker().read())) {
+    List<ScheduledBatch> batches = new ArrayList<>();
+    scheduler.scheduleBatches(applied, context.ticker().read(), batches::add);
+    for (ScheduledBatch batch : batches) {
       VersionVector.Builder known = applied.toBuilder();
       for (RunningBatch predecessor : runningBatches) {
         known.add(predecessor.scheduled.collectVersionVector());

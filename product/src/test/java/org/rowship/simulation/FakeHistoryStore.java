@@ -5,6 +5,7 @@ import com.google.common.collect.Multimaps;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,6 +20,9 @@ import org.rowship.coordination.recovery.OwnHistory;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History.Sample;
+import org.rowship.core.shipping.Marker;
+import org.rowship.core.shipping.MarkerDigest;
+import org.rowship.core.topology.Office;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.ship.LinkException;
@@ -167,17 +171,18 @@ record FakeHistoryStore(FakeDatabase database, Membership membership, Fault faul
   public void stageRows(long requestId, VersionVector ids) throws SQLException {
     Disk disk = database.visible;
     VersionVector unapplied = ids.subtract(disk.getVisibleVersionVector());
-    List<Change> logged = new FakeLogStorage(database).readLoggedChanges(unapplied);
-    Set<ChangeId> replacedIds = logged.stream().map(Change::base).collect(Collectors.toSet());
     writeRequest(
-        requestId,
-        disk.requests
-            .get(requestId)
-            .withStagedRows(
-                Stream.concat(findHeads(ids).stream(), logged.stream())
-                    .filter(change -> fault != Fault.SKIP_STAGING)
-                    .filter(change -> !replacedIds.contains(change.id()))
-                    .toList()));
+        requestId, disk.requests.get(requestId).withStagedRows(selectStagedRows(ids, unapplied)));
+  }
+
+  private List<Change> selectStagedRows(VersionVector headIds, VersionVector loggedIds)
+      throws SQLException {
+    List<Change> logged = new FakeLogStorage(database).readLoggedChanges(loggedIds);
+    Set<ChangeId> replacedIds = logged.stream().map(Change::base).collect(Collectors.toSet());
+    return Stream.concat(findHeads(headIds).stream(), logged.stream())
+        .filter(change -> fault != Fault.SKIP_STAGING)
+        .filter(change -> !replacedIds.contains(change.id()))
+        .toList();
   }
 
   @Override
@@ -203,6 +208,80 @@ record FakeHistoryStore(FakeDatabase database, Membership membership, Fault faul
                             .toList()));
               }
             });
+  }
+
+  @Override
+  public Map<Integer, MarkerDigest> readMarkerDigests() {
+    Map<Integer, MarkerDigest> digests = new TreeMap<>();
+    for (Marker marker : database.visible.markers) {
+      int creatorId = marker.getCreatorId();
+      digests.put(creatorId, digests.getOrDefault(creatorId, MarkerDigest.EMPTY).addMarker(marker));
+    }
+    return digests;
+  }
+
+  @Override
+  public List<Marker> readMarkers(int creatorId, long firstIndex, long lastIndex) {
+    return database.visible.markers.stream()
+        .filter(marker -> marker.getCreatorId() == creatorId)
+        .limit(lastIndex)
+        .skip(firstIndex - 1)
+        .toList();
+  }
+
+  @Override
+  public Set<Long> findMarkerIds(List<Long> markerIds) {
+    return database.visible.markers.stream()
+        .map(Marker::id)
+        .filter(Set.copyOf(markerIds)::contains)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  @Override
+  public void insertMarker(Marker marker, long arrivalIndex) {
+    database.commitAsynchronously(disk -> disk.markers.add(marker));
+  }
+
+  @Override
+  public void insertDispute(int creatorId, VersionVector ids, boolean includesReplaced)
+      throws SQLException {
+    addRequest(
+        new ComparisonRequest(
+            -creatorId,
+            ids,
+            VersionVector.EMPTY,
+            false,
+            selectStagedRows(
+                ids,
+                includesReplaced
+                    ? ids
+                    : ids.subtract(database.visible.getVisibleVersionVector()))));
+  }
+
+  @Override
+  public List<Integer> readDisputeCreatorIds() {
+    return database.visible.requests.values().stream()
+        .map(request -> -request.peerId())
+        .filter(creatorId -> creatorId > 0)
+        .distinct()
+        .toList();
+  }
+
+  /** {@link AntiEntropy} publishes the remaining rows. */
+  @Override
+  public void publishDispute(long requestId, VersionVector proven) {
+    ComparisonRequest request = database.visible.requests.get(requestId);
+    writeRequest(
+        requestId,
+        request
+            .withPeerId(Office.NONE)
+            .withStagedRows(
+                request.stagedRows().stream().filter(row -> !proven.contains(row.id())).toList()));
+  }
+
+  @Override
+  public boolean hasOutdatedOffices() {
+    return membership.hasOutdatedOffice || fault == Fault.SKIP_MARKERS;
   }
 
   @Override

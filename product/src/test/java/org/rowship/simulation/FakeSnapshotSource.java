@@ -23,7 +23,13 @@ import org.rowship.storage.log.LogAppender;
 record FakeSnapshotSource(Server server, FakeLogStorage storage, FakeHistoryStore historyStore)
     implements SnapshotSource, SnapshotSource.Session {
   @Override
-  public SnapshotHeader buildSnapshot(
+  public List<SnapshotHeader> buildSnapshots(VersionVector since, List<Output> outputs) {
+    return outputs.stream()
+        .map(output -> buildSnapshot(since, output.subscription(), output.listener()))
+        .toList();
+  }
+
+  private SnapshotHeader buildSnapshot(
       VersionVector since, Subscription subscription, Consumer<SnapshotHeader> listener) {
     Disk disk = server.getDisk();
     VersionVector covered =

@@ -22,8 +22,10 @@ enum Fault {
   /** The other neighbors' marks count for a moved office only while its own mark is empty. */
   IGNORE_MOVES_BESIDE_MARK(Promise.NO_FALSE_CONFLICT, Schedule.MOVES),
   SKIP_STAGING(Promise.ROLLBACK_RETENTION, Schedule.ROLLBACK),
+  SKIP_MARKERS(Promise.ROLLBACK_RETENTION, Schedule.ROLLBACK),
   PUBLISH_LOGGED_LOSERS(Promise.NO_FALSE_CONFLICT, Schedule.WHOLE_ROUNDS),
 
+  SKIP_DELTA_CHECKSUM(Promise.CONVERGENCE),
   // Each of these removes one rule of row subsets.
   WRITE_OUTSIDE_SUBSCRIPTION(Promise.HELD_ROWS, Schedule.MOVES),
   SKIP_SEGMENT_FILTER(Promise.HELD_ROWS, Schedule.MOVES),

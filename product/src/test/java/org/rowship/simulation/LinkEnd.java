@@ -15,9 +15,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.rowship.core.codec.Encoder;
+import org.rowship.core.delta.BatchCodec;
 import org.rowship.core.route.DetourReports;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.FrameDecompressor;
+import org.rowship.core.shipping.Marker;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.core.version.ChangeId;
@@ -39,10 +41,12 @@ final class LinkEnd implements Link {
   private final CompletableFuture<Void> logBarrier;
   private final Deque<Frame> inbox = new ArrayDeque<>();
   private final FrameDecompressor decompressor = new FrameDecompressor();
+  private final BatchCodec batchCodec = new BatchCodec();
 
   /** The messages that the session has been given and may not have handled. */
   private final List<Message> deliveredMessages = new ArrayList<>();
 
+  private final List<Segment> deliveredSegments = new ArrayList<>();
   private final RangeSet<ChangeId> receivedIds = TreeRangeSet.create();
   private final Set<Long> sentPayloadIds = new HashSet<>();
   private Map<Integer, Integer> reportedDetours = Map.of();
@@ -51,7 +55,9 @@ final class LinkEnd implements Link {
   private boolean hasAcceptedHello;
   private boolean isClosed;
 
-  private record Frame(ByteBuffer bytes, ByteBuffer plainBytes, List<Message> messages) {}
+  /** {@code segments} also has the headers of the batches in {@code messages}. */
+  private record Frame(
+      ByteBuffer bytes, ByteBuffer plainBytes, List<Message> messages, List<Segment> segments) {}
 
   private LinkEnd(Agent local, int peerId) {
     this.local = local;
@@ -108,7 +114,7 @@ final class LinkEnd implements Link {
       deliverFrame(inbox.remove());
     }
     try {
-      if (session.exchangeMessages()) {
+      if (session.exchangeMessages() || session.hasUnhandledFrames()) {
         return true;
       }
       recordHandledMessages();
@@ -145,20 +151,36 @@ final class LinkEnd implements Link {
     environment.trace().recordFrame(frame);
     byte[] plainFrame = decompressor.decompressFrame(frame);
     List<Message> messages = MessageCodec.decodeFrame(plainFrame);
+    List<Segment> segments = new ArrayList<>();
     for (Message message : messages) {
       hasAcceptedHello |= message instanceof Message.Progress;
 
       if (message instanceof Message.SegmentData data) {
-        environment.history().checkNoEcho(collectIds(data.segment()), receivedIds);
+        segments.add(data.segment());
+      } else if (message instanceof Message.DeltaBatch batch) {
+        segments.addAll(batchCodec.decode(batch).headers());
+      } else if (message instanceof Message.PayloadBlock block) {
+        batchCodec.decode(block.batch());
+        environment.trace().recordEvent(Trace.Event.PAYLOAD_BLOCK_SENT);
+      } else if (message instanceof Message.RowRequest) {
+        environment.trace().recordEvent(Trace.Event.WHOLE_ROW_REQUESTED);
+      } else if (message instanceof Message.ColumnMismatch) {
+        environment.trace().recordEvent(Trace.Event.WRONG_BASE_DETECTED);
       } else if (message instanceof Message.Chunk chunk
           && sentPayloadIds.add(chunk.payloadId())
           && chunk.index() > 0) {
         environment.trace().recordEvent(Trace.Event.PAYLOAD_RESUMED);
+      } else if (message instanceof Message.Markers sent
+          && sent.markers().stream().anyMatch(Marker::isDispute)) {
+        environment.trace().recordEvent(Trace.Event.CHANGES_DISPUTED);
       } else if (message instanceof Message.SnapshotStart && !local.hasRows()) {
         environment.trace().recordEvent(Trace.Event.FIRST_COPY_RELAYED);
       }
     }
-    remote.inbox.add(new Frame(ByteBuffer.wrap(frame), ByteBuffer.wrap(plainFrame), messages));
+    segments.forEach(
+        segment -> environment.history().checkNoEcho(collectIds(segment), receivedIds));
+    remote.inbox.add(
+        new Frame(ByteBuffer.wrap(frame), ByteBuffer.wrap(plainFrame), messages, segments));
   }
 
   @Override
@@ -175,9 +197,11 @@ final class LinkEnd implements Link {
   @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail.
   private void deliverFrame(Frame frame) {
     deliveredMessages.addAll(frame.messages());
+    deliveredSegments.addAll(frame.segments());
     if (environment.hasFault(Fault.FORGET_SOURCE)
         && frame.messages().size() == 1
-        && frame.messages().get(0) instanceof Message.SegmentData data) {
+        && frame.messages().get(0) instanceof Message.SegmentData data
+        && data.segment().chunkedPayload() == null) {
       // The segment bypasses the session, which gets a frame that only needs an acknowledgement.
       local.writer.append(peerId, List.of(), List.of(data.segment()));
       session.onFrame(
@@ -196,10 +220,10 @@ final class LinkEnd implements Link {
   }
 
   private void recordHandledMessages() {
+    deliveredSegments.forEach(segment -> receivedIds.addAll(collectIds(segment)));
+    deliveredSegments.clear();
     for (Message message : deliveredMessages) {
-      if (message instanceof Message.SegmentData data) {
-        receivedIds.addAll(collectIds(data.segment()));
-      } else if (message instanceof Message.Progress && local.getRoute().getUplinkId() == peerId) {
+      if (message instanceof Message.Progress && local.getRoute().getUplinkId() == peerId) {
         environment
             .history()
             .checkConfirmation(
@@ -220,7 +244,7 @@ final class LinkEnd implements Link {
     Encoder output = new Encoder();
     messages.forEach(message -> MessageCodec.encode(message, output));
     ByteBuffer bytes = ByteBuffer.wrap(output.toByteArray());
-    return new Frame(bytes, bytes, messages);
+    return new Frame(bytes, bytes, messages, List.of());
   }
 
   private static RangeSet<ChangeId> collectIds(Segment segment) {

@@ -6,14 +6,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.FallbackRow;
+import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
-import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -25,9 +27,14 @@ final class Membership {
   static final int HEAD_ID = 1;
 
   private final List<Office> initialOffices = new ArrayList<>();
-  private final Map<ChangeId, OfficeMove> moves = new LinkedHashMap<>();
+
+  /** A rolled-back head office can give two moves one change ID. */
+  private final Map<Stamp, OfficeMove> moves = new LinkedHashMap<>();
 
   private Fallbacks fallbacks = Fallbacks.NONE;
+
+  /** Whether a further office, which is offline, runs format 3. No office then creates markers. */
+  boolean hasOutdatedOffice;
 
   Membership(int officeCount, Random random) {
     for (int id = HEAD_ID; id <= officeCount; id++) {
@@ -68,6 +75,28 @@ final class Membership {
     }
   }
 
+  /** Replaces the tree by hubs with partial depots, which get their default fallbacks. */
+  void createHubTree(int hubCount, int officeCount) {
+    initialOffices.subList(1, initialOffices.size()).clear();
+    for (int id = HEAD_ID + 1; id <= officeCount; id++) {
+      initialOffices.add(
+          id <= HEAD_ID + hubCount
+              ? new Office(id, "office" + id, HEAD_ID, "office" + id + ":1", false)
+              : new Office(
+                  id,
+                  "office" + id,
+                  HEAD_ID + 1 + id % hubCount,
+                  null,
+                  false,
+                  Subscription.of(List.of(String.valueOf(id / hubCount % TableId.SITE_COUNT)))));
+    }
+    fallbacks =
+        new Fallbacks(
+            FallbackRules.findDefaultChanges(new Topology(initialOffices)).stream()
+                .filter(row -> row.officeId() > HEAD_ID + hubCount)
+                .toList());
+  }
+
   int getOfficeCount() {
     return initialOffices.size();
   }
@@ -91,21 +120,27 @@ final class Membership {
   }
 
   Topology readTopology(Disk disk) {
+    if (!disk.hasRows && disk.recoveredTopology != null) {
+      return disk.recoveredTopology;
+    }
     List<Office> offices = new ArrayList<>();
     for (Office office : initialOffices) {
       Row row = disk.rows.get(TableId.OFFICE.createKey(office.id()));
       offices.add(
-          row == null ? office : office.withParent(moves.get(row.winner().id()).newParentId()));
+          row == null ? office : office.withParent(moves.get(row.winner().stamp()).newParentId()));
     }
     return new Topology(offices, fallbacks);
   }
 
   List<OfficeMove> readMoves(Disk disk) {
-    return List.copyOf(Maps.filterKeys(moves, disk.visibleIds::contains).values());
+    return List.copyOf(
+        Maps.filterKeys(moves, stamp -> disk.visibleIds.contains(stamp.id())).values());
   }
 
   List<Integer> readMovedOfficeIds(Disk disk, VersionVector acknowledged) {
-    return Maps.filterKeys(moves, id -> disk.visibleIds.contains(id) && !acknowledged.contains(id))
+    return Maps.filterKeys(
+            moves,
+            stamp -> disk.visibleIds.contains(stamp.id()) && !acknowledged.contains(stamp.id()))
         .values()
         .stream()
         .map(OfficeMove::officeId)
@@ -120,9 +155,8 @@ final class Membership {
       return false;
     }
     int oldParentId = readTopology(head.getDisk()).getParentId(officeId);
-    moves.put(
-        head.commitRow(key, false).id(),
-        new OfficeMove(moves.size(), officeId, oldParentId, parentId));
+    Change move = head.commitRow(key, false);
+    moves.put(move.stamp(), new OfficeMove(moves.size(), officeId, oldParentId, parentId));
     return true;
   }
 }

@@ -9,6 +9,7 @@ import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
+import org.rowship.replication.ship.MarkerExchange;
 import org.rowship.storage.log.Marks;
 
 /** Passes each call to the production {@code guard}, and reports the handshakes that it repeats. */
@@ -51,6 +52,11 @@ record ObservedHistoryCheck(int officeId, HistoryGuard guard, Marks marks, Envir
       // Each hello covers an empty version vector, so all positions stay valid.
       marks.set(peerId, mark.withVersionVector(VersionVector.EMPTY));
     }
+  }
+
+  @Override
+  public MarkerExchange getMarkerExchange(int peerId) {
+    return guard.getMarkerExchange(peerId);
   }
 
   @Override

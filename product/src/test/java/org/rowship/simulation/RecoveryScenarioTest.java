@@ -30,6 +30,7 @@ final class RecoveryScenarioTest {
           new History(EnumSet.allOf(Promise.class)),
           new Membership(2, random),
           new Trace(),
+          /* hasThinLinks= */ false,
           null);
   private final Network network = new Network(environment);
   private final Disk backup = new Disk();

@@ -8,10 +8,9 @@ import java.util.stream.Stream;
 import org.rowship.coordination.recovery.DiscardedHistory;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.core.token.ContinuityProof;
-import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 
-/** Resumes one office's memory snapshot, and may restore or rebuild one other office meanwhile. */
+/** Resumes one office's memory snapshot, and may restore or rebuild other offices meanwhile. */
 final class RollbackInjector {
   private final Environment environment;
   private final Network network;
@@ -43,6 +42,7 @@ final class RollbackInjector {
   /** Returns the rolled-back office's agent. All offices are offline afterwards. */
   Agent resumeSnapshot() throws SQLException {
     int rolledBackId = snapshotServer.getOfficeId();
+    boolean restoresSeveral = environment.isOneIn(2) && !environment.membership().hasOutdatedOffice;
     int restoredId =
         environment.isOneIn(2)
             ? environment.pickItem(network.getAgent(rolledBackId).getNeighborIds())
@@ -54,14 +54,26 @@ final class RollbackInjector {
         network.startAgent(
             new Server(snapshotServer.origin, backups.get(officeId), environment),
             new ContinuityProof());
-      } else if (officeId == restoredId) {
+      } else if (officeId == restoredId || (restoresSeveral && environment.isOneIn(2))) {
         network.startIncarnation(
             officeId,
-            environment.isOneIn(4) && canEmpty(agent) ? new Disk() : backups.get(officeId),
+            officeId == restoredId && environment.isOneIn(4) ? new Disk() : backups.get(officeId),
             new ContinuityProof());
       }
     }
     environment.history().edits.recordRollback(network.getDisks());
+    environment
+        .history()
+        .edits
+        .recordDestroyedBases(
+            snapshotServer.origin,
+            network.getAgents().stream()
+                .map(
+                    agent ->
+                        agent
+                            .getLoggedVersionVector()
+                            .union(agent.server.getDisk().getVisibleVersionVector()))
+                .reduce(VersionVector.EMPTY, VersionVector::union));
     return network.getAgent(rolledBackId);
   }
 
@@ -96,16 +108,10 @@ final class RollbackInjector {
           List.copyOf(disk.marks.keySet()));
     }
     Disk recovered = new Disk();
+    recovered.recoveredTopology = agent.getTopology();
+    recovered.markers.addAll(disk.markers);
     recovered.requests.putAll(disk.requests);
     network.startIncarnation(agent.getOfficeId(), recovered, new ContinuityProof());
     environment.trace().recordEvent(Trace.Event.OFFICE_HALTED);
-  }
-
-  /** A halted office takes a first copy from a full neighbor, which must have rows to give it. */
-  private boolean canEmpty(Agent agent) {
-    Topology topology = agent.getTopology();
-    return topology.isPartial(agent.getOfficeId())
-        || network.getAgent(snapshotServer.getOfficeId()).getNeighborIds().stream()
-            .noneMatch(topology::isPartial);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.rowship.core.Samples;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.ColumnMask;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.segment.Segment;
@@ -128,13 +129,26 @@ final class Server {
             random.nextInt(4) + (edits.hasRollback() ? 4 : 0),
             0,
             0);
-    byte[] values = isDelete ? null : Samples.createImage(new byte[] {(byte) random.nextInt()});
     Change change =
-        new Change(key, key.tableId(), values, stamp, base == null ? ChangeId.NONE : base.id());
+        new Change(key, key.tableId(), null, stamp, base == null ? ChangeId.NONE : base.id());
+    if (!isDelete) {
+      change = addValues(change, base, (byte) random.nextInt());
+    }
     if (base != null) {
       edits.recordBase(change, base);
     }
     return change;
+  }
+
+  /** Most updates keep the second column. One in 16 claims that falsely. */
+  private static Change addValues(Change change, Change base, byte value) {
+    byte[] values = Samples.createImage(new byte[] {value}, new byte[] {value});
+    boolean isUpdate = base != null && !base.isDelete();
+    long mask = isUpdate && value % 4 != 0 ? 2 : 0;
+    if (mask != 0 && (value & 15) != 1) {
+      values = ColumnMask.fillColumns(values, base.values(), mask);
+    }
+    return change.withValues(change.schemaVersionId(), values).withUnchangedColumns(mask);
   }
 
   private void commitChanges(List<Change> changes, int extraRowCount) {

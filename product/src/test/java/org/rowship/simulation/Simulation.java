@@ -11,15 +11,18 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.shipping.HelloExchange;
 import org.rowship.core.token.ContinuityProof;
+import org.rowship.core.topology.Office;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.config.ForcedThinLinks;
 import org.rowship.platform.task.FatalAgentException;
 
 /** One seeded run: random work and failures in a tree of offices, and then healing. */
 final class Simulation {
 
   private static final int BLOCKED_ROUND_COUNT = 12;
+  private static final int STEPS_PER_ROLLBACK_MOVE = 150;
   private static final int LEAF_MOVE_COUNT = 4;
   private static final int ROUNDS_PER_LEAF_MOVE = 10;
   private static final int MAX_HEALING_ROUND_COUNT = 300;
@@ -37,7 +40,7 @@ final class Simulation {
   private final RollbackInjector rollbacks;
   private final AccountWorkload accounts;
   private int officeCount;
-  private final int keyCount;
+  private int keyCount;
   private Consumer<Network> stepListener = unused -> {};
 
   /** One in this many steps is a failure. */
@@ -57,7 +60,13 @@ final class Simulation {
     FakeTicker ticker = new FakeTicker(random.nextLong(), random.nextBoolean() ? 1_000 : 400_000);
     environment =
         new Environment(
-            random, ticker, history, new Membership(officeCount, random), new Trace(), fault);
+            random,
+            ticker,
+            history,
+            new Membership(officeCount, random),
+            new Trace(),
+            /* hasThinLinks= */ seed % 3 == 2 || ForcedThinLinks.isEnabled(),
+            fault);
     network = new Network(environment);
     failures = new FailureInjector(environment, network);
     rollbacks = new RollbackInjector(environment, network);
@@ -77,6 +86,12 @@ final class Simulation {
   /** Lets each office switch to any of its candidates at any step, beside the schedule's faults. */
   Simulation withFailover() {
     environment.membership().assignFallbacks(random);
+    return this;
+  }
+
+  /** Runs without markers, and so without moves or several restores beside a rollback. */
+  Simulation withOutdatedOffice() {
+    environment.membership().hasOutdatedOffice = true;
     return this;
   }
 
@@ -158,6 +173,33 @@ final class Simulation {
     }
   }
 
+  /**
+   * Starts many offices at once, and lets all write. Then one hub loses its links, and its depots
+   * select their uplinks at random.
+   */
+  Trace runHubTree(int hubCount, int newOfficeCount) throws Exception {
+    officeCount = newOfficeCount;
+    keyCount = 4 * officeCount;
+    environment.membership().createHubTree(hubCount, officeCount);
+    history.recordPartialOffices();
+    try {
+      startOffices();
+      healNetwork();
+      runTrafficRound();
+      runTrafficRound();
+      Agent hub = network.getAgent(Membership.HEAD_ID + 1);
+      network.closeLinks(hub.getOfficeId());
+      for (Office depot : hub.getTopology().listChildren(hub.getOfficeId())) {
+        network.getAgent(depot.id()).selectRandomUplink();
+      }
+      runTrafficRound();
+      checkHealedNetwork(healNetwork());
+      return environment.trace();
+    } finally {
+      closeLinks();
+    }
+  }
+
   private void runTrafficRound() throws Exception {
     environment.ticker().advanceMillis(HEALING_ROUND_MILLIS);
     for (Agent agent : network.getAgents()) {
@@ -167,10 +209,11 @@ final class Simulation {
   }
 
   private void runRollback() throws Exception {
+    boolean movesOffices = environment.isOneIn(2) && !environment.membership().hasOutdatedOffice;
     healNetwork();
-    runLosslessSteps(schedule.stepCount / 4);
+    runLosslessSteps(schedule.stepCount / 4, movesOffices);
     rollbacks.takeSnapshots();
-    runLosslessSteps(schedule.stepCount / 2);
+    runLosslessSteps(schedule.stepCount / 2, movesOffices);
     while (!environment.isOneIn(3)) {
       healNetwork();
       rollbacks.rebuildOtherOffice();
@@ -184,15 +227,20 @@ final class Simulation {
     if (environment.isOneIn(2)) {
       rollbacks.restartDatabase(rolledBack);
     }
-    runLosslessSteps(schedule.stepCount);
+    runLosslessSteps(schedule.stepCount, movesOffices);
     boolean isSilent = healNetwork();
     Set<Stamp> lostEdits = history.edits.findLostEdits(network.getDisks());
     history.check(Promise.ROLLBACK_RETENTION, lostEdits.isEmpty(), () -> lostEdits + " are lost");
+    if (!isSilent && movesOffices && rolledBack.getOfficeId() == Membership.HEAD_ID) {
+      // The two histories can have different trees, which the periodic comparison merges.
+      network.getAgents().forEach(agent -> new AntiEntropy(agent, network).compareNeighbors());
+      isSilent = healNetwork();
+    }
     history.check(Promise.ROLLBACK_RETENTION, isSilent, () -> "the healed network keeps sending");
   }
 
   /** Runs single tasks and whole rounds, cuts links for a while, and deletes segments. */
-  private void runLosslessSteps(int stepCount) throws Exception {
+  private void runLosslessSteps(int stepCount, boolean movesOffices) throws Exception {
     for (int step = 0; step < stepCount; step++) {
       Agent agent = environment.pickItem(network.getAgents());
       switch (random.nextInt(16)) {
@@ -202,6 +250,9 @@ final class Simulation {
                 environment.isOneIn(4) ? List.of() : agent.getNeighborIds());
         case 2, 3, 4, 5 -> runRound(agent);
         default -> runTask(agent);
+      }
+      if (movesOffices && environment.isOneIn(STEPS_PER_ROLLBACK_MOVE)) {
+        failures.moveOffice(agent.getOfficeId());
       }
     }
   }

@@ -1,6 +1,7 @@
 package org.rowship.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -25,6 +26,20 @@ class SimulationTest {
     LongStream.range(FIRST_SEED, FIRST_SEED + RUN_COUNT)
         .parallel()
         .forEach(SimulationTest::runSeed);
+  }
+
+  @Test
+  void allPromisesHoldWithoutMarkers() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + RUN_COUNT / 5)
+        .parallel()
+        .forEach(
+            seed ->
+                assertThatCode(
+                        new Simulation(seed, EnumSet.allOf(Promise.class), null)
+                                .withOutdatedOffice()
+                            ::run)
+                    .as("seed %s", seed)
+                    .doesNotThrowAnyException());
   }
 
   /** Each further handshake would delay the moved office's edits. */
@@ -86,6 +101,10 @@ class SimulationTest {
   private static boolean isFaultCaught(long seed, Fault fault) {
     try {
       Simulation simulation = new Simulation(seed, Set.of(fault.brokenPromise), fault);
+      if (fault == Fault.FORGET_DISCARDED_HISTORY) {
+        // Markers would keep the edits that this fault exposes.
+        simulation.withOutdatedOffice();
+      }
       (fault.needsSubsets() ? simulation.withSubsets() : simulation).run();
       return false;
     } catch (Promise.Violation e) {

@@ -15,6 +15,8 @@ import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History.Sample;
+import org.rowship.core.shipping.Marker;
+import org.rowship.core.shipping.MarkerDigest;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.token.ResumptionState;
 import org.rowship.core.version.ChangeId;
@@ -55,6 +57,11 @@ abstract class StorageContract {
 
   /** Returns whether a query sees the row that the transaction has inserted. */
   abstract boolean isRowVisible(int transactionId) throws Exception;
+
+  /** A database needs a transaction around the call. */
+  void stageRows(long requestId, VersionVector ids) throws SQLException {
+    history.stageRows(requestId, ids);
+  }
 
   @Test
   void entriesAreReadByChannelInOrderAndWithinLimits() throws Exception {
@@ -234,13 +241,39 @@ abstract class StorageContract {
 
     history.insertRequest(PEER_ID, first, /* needsStaging= */ true);
     long requestId = history.readRequests(PEER_ID).get(0).id();
-    history.stageRows(requestId, first);
+    stageRows(requestId, first);
     assertThat(history.readRequests(PEER_ID))
         .containsExactly(new HistoryStore.Request(requestId, first, false));
     assertThat(history.readRequests(PEER_ID + 1)).isEmpty();
 
     history.deleteRequest(requestId);
     assertThat(history.readRequests(PEER_ID)).isEmpty();
+  }
+
+  @Test
+  void markersAreReadByCreatorInTheOrderOfTheirArrival() throws Exception {
+    Segment segment = createEntry(PEER_ID, 10).segment();
+    List<Marker> markers =
+        LongStream.of(9, 3, 5)
+            .mapToObj(
+                bits ->
+                    new Marker(
+                        (long) PEER_ID << ChangeId.INCARNATION_BITS | bits,
+                        bits == 3,
+                        segment.getVersionVector(),
+                        List.of(createSample(PEER_ID, bits)),
+                        VersionVector.EMPTY))
+            .toList();
+    for (int index = 0; index < markers.size(); index++) {
+      history.insertMarker(markers.get(index), index + 1);
+    }
+
+    assertThat(history.readMarkers(PEER_ID, 2, 3)).isEqualTo(markers.subList(1, 3));
+    assertThat(history.readMarkers(OFFICE_ID, 1, 3)).isEmpty();
+    assertThat(history.findMarkerIds(List.of(markers.get(0).id(), 1L)))
+        .containsExactly(markers.get(0).id());
+    assertThat(history.readMarkerDigests())
+        .isEqualTo(Map.of(PEER_ID, new MarkerDigest(3, 9 ^ 3 ^ 5)));
   }
 
   @Test

@@ -1,9 +1,13 @@
 package org.rowship.cluster.bench;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.LocalState;
 
 /**
  * An office as a benchmark's client reaches it.
@@ -17,6 +21,18 @@ public record BenchOffice(String name, int id, String url, String adminUrl, Stri
 
   Connection connectAsAdmin() throws SQLException {
     return new Database(adminUrl).connectWithDefaults();
+  }
+
+  /** On separate hosts, the returning depot has no link before a benchmark starts. */
+  void waitUntilHasRows(Duration timeout) throws IOException, SQLException, InterruptedException {
+    try (Connection connection = connectAsAdmin()) {
+      for (long seconds = 0; !LocalState.hasRows(connection); seconds++) {
+        if (seconds > timeout.toSeconds()) {
+          throw new IOException(name + " has no first copy after " + seconds + " s");
+        }
+        TimeUnit.SECONDS.sleep(1);
+      }
+    }
   }
 
   /** Runs each script in a transaction of its own, on one new connection. */

@@ -9,7 +9,6 @@ import org.rowship.platform.task.TaskGroup;
 
 /** The applications of all offices. Depots edit shipments and customers; the head office, rates. */
 final class LiveTraffic {
-  private static final double RATE_TABLE_SHARE = 0.01;
   private static final double EDITS_PER_CONNECTION_SECOND = 100;
 
   private final List<LiveWriter> writers = new ArrayList<>();
@@ -20,40 +19,53 @@ final class LiveTraffic {
       Deployment deployment,
       FreightNetwork network,
       ShipmentNumbers numbers,
-      ScenarioOptions options) {
-    record Share(BenchOffice office, double editsPerSecond) {}
+      ScenarioOptions options,
+      double rateTableShare) {
+    record Share(int depotIndex, int index, int count, double editsPerSecond) {}
     List<String> depots = network.getDepotNames();
     double weightSum =
         IntStream.rangeClosed(1, depots.size()).mapToDouble(rank -> 1 / Math.sqrt(rank)).sum();
-    double busiestRate = options.editsPerSecond() * (1 - RATE_TABLE_SHARE) / weightSum;
+    double busiestRate = options.editsPerSecond() * (1 - rateTableShare) / weightSum;
     List<Share> shares = new ArrayList<>();
     for (int index = 0; index < depots.size(); index++) {
       double depotRate = busiestRate / Math.sqrt(depots.size() - index);
       int connectionCount = (int) Math.ceil(depotRate / EDITS_PER_CONNECTION_SECOND);
       for (int connection = 0; connection < connectionCount; connection++) {
-        shares.add(new Share(deployment.getOffice(depots.get(index)), depotRate / connectionCount));
+        shares.add(new Share(index, connection, connectionCount, depotRate / connectionCount));
       }
     }
     int firstIndex = options.computeUpdatedRowCount();
+    ShipmentSites sites = network.getSites();
     for (Share share : shares) {
-      LiveWriter.Partition partition =
-          new LiveWriter.Partition(
-              writers.size(),
-              shares.size(),
-              firstIndex,
-              numbers.getRemainingCount() - firstIndex,
-              false);
+      LiveWriter.Partition shipments =
+          network.isScoped()
+              ? new LiveWriter.Partition(
+                  share.index(),
+                  share.count(),
+                  sites.getLiveRowCount(),
+                  index -> sites.getLiveNumber(share.depotIndex(), index))
+              : new LiveWriter.Partition(
+                  writers.size(),
+                  shares.size(),
+                  numbers.getRemainingCount() - firstIndex,
+                  index -> numbers.getRemainingNumber(firstIndex + index));
       writers.add(
-          new LiveWriter(share.office(), share.editsPerSecond(), network, numbers, partition));
+          new LiveWriter(
+              deployment.getOffice(depots.get(share.depotIndex())),
+              share.editsPerSecond(),
+              network,
+              new LiveWriter.Partition(
+                  writers.size(), shares.size(), network.getCustomerCount(), index -> index + 1),
+              shipments));
     }
-    if (options.editsPerSecond() > 0) {
+    if (options.editsPerSecond() * rateTableShare > 0) {
       writers.add(
           new LiveWriter(
               deployment.getHead(),
-              options.editsPerSecond() * RATE_TABLE_SHARE,
+              options.editsPerSecond() * rateTableShare,
               network,
-              numbers,
-              new LiveWriter.Partition(0, 1, 0, 0, true)));
+              new LiveWriter.Partition(0, 1, FreightNetwork.RATE_COUNT, index -> index + 1),
+              null));
     }
     ended = new CountDownLatch(writers.size());
   }

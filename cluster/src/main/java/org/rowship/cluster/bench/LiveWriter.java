@@ -11,7 +11,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongUnaryOperator;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -23,11 +25,11 @@ final class LiveWriter {
       List.of("picked up", "in transit", "at depot", "out for delivery", "delivered");
 
   private final BenchOffice office;
-  private final ShipmentNumbers numbers;
   private final Queue<Commit> commits = new ConcurrentLinkedQueue<>();
   private final double editsPerSecond;
   private final FreightNetwork network;
   private final Partition partition;
+  private final @Nullable Partition shipments;
   private final SplittableRandom random = new SplittableRandom();
   private final Deque<Long> insertedIds = new ArrayDeque<>();
   private final AtomicLong editCount = new AtomicLong();
@@ -36,22 +38,26 @@ final class LiveWriter {
   private long rateRevisions;
   private volatile boolean stopped;
 
-  /**
-   * Every {@code count}th row from {@code index}: of the rates, or else of the customers and of the
-   * shipments with indexes from {@code firstShipmentIndex}.
-   */
-  record Partition(
-      int index, int count, int firstShipmentIndex, int shipmentCount, boolean rates) {}
+  /** Every {@code count}th of {@code rowCount} rows, from {@code index}. */
+  record Partition(int index, int count, int rowCount, LongUnaryOperator getIdByIndex) {
+    /** Draws with a probability of about 1 / rank (Zipf's law). */
+    long drawId(SplittableRandom random) {
+      int size = rowCount / count;
+      long rank = Math.min(size, (long) Math.pow(size + 1.0, random.nextDouble())) - 1;
+      return getIdByIndex.applyAsLong(rank * count + index);
+    }
+  }
 
   private record Commit(long startNanos, long durationNanos) {}
 
+  /** {@code partition} has customers, or rates for a writer without {@code shipments}. */
   LiveWriter(
       BenchOffice office,
       double editsPerSecond,
       FreightNetwork network,
-      ShipmentNumbers numbers,
-      Partition partition) {
-    this.numbers = numbers;
+      Partition partition,
+      @Nullable Partition shipments) {
+    this.shipments = shipments;
     this.office = office;
     this.editsPerSecond = editsPerSecond;
     this.network = network;
@@ -104,11 +110,11 @@ final class LiveWriter {
   /** Counts each edit as effective, so a row that has vanished shows in the totals. */
   private void writeEdit(Connection connection) throws SQLException {
     int percentile = random.nextInt(100);
-    if (partition.rates()) {
+    if (shipments == null) {
       Sql.update(
           connection,
           "UPDATE rate SET price_per_kg = 0.2 + random() * 3, revision = revision + 1 WHERE id = ?",
-          1 + drawRowIndex(FreightNetwork.RATE_COUNT));
+          partition.drawId(random));
       rateRevisions++;
     } else if (percentile < 10) {
       insertedIds.add(insertShipment(connection));
@@ -118,15 +124,14 @@ final class LiveWriter {
       Sql.update(
           connection,
           "UPDATE customer SET credit_limit = 1000 + random() * 99000, revision = revision + 1 WHERE id = ?",
-          1 + drawRowIndex(network.getCustomerCount()));
+          partition.drawId(random));
       customerRevisions++;
     } else {
       Sql.update(
           connection,
           "UPDATE shipment SET status = ?, updated_at = now(), revision = revision + 1 WHERE id = ?",
           STATUSES.get(random.nextInt(STATUSES.size())),
-          numbers.getRemainingNumber(
-              partition.firstShipmentIndex() + drawRowIndex(partition.shipmentCount())));
+          shipments.drawId(random));
       shipmentRevisions++;
     }
   }
@@ -137,19 +142,13 @@ final class LiveWriter {
         """
         INSERT INTO shipment (id, customer_id, tracking_code, origin_depot, destination_depot, status,
           weight_kg, price, updated_at)
-        VALUES (rowship.next_key(), ?, 'PF' || upper(left(md5(random()::text), 12)), ?, random() * 39,
+        VALUES (rowship.next_key(), ?, 'PF' || upper(left(md5(random()::text), 12)), ?, random() * ?,
           'booked', random() * 900, random() * 3000, now())
         RETURNING id
         """,
-        1 + drawRowIndex(network.getCustomerCount()),
-        office.id());
-  }
-
-  /** Draws from the partition with a probability of about 1 / rank (Zipf's law). */
-  private long drawRowIndex(int rowCount) {
-    int size = rowCount / partition.count();
-    long rank = Math.min(size, (long) Math.pow(size + 1.0, random.nextDouble())) - 1;
-    return rank * partition.count() + partition.index();
+        partition.drawId(random),
+        office.id(),
+        network.getMaxSite());
   }
 
   private long drawIntervalNanos() {

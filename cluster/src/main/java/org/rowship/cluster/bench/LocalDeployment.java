@@ -30,6 +30,11 @@ public record LocalDeployment(LocalCluster cluster) implements Deployment {
   }
 
   @Override
+  public void slowLink(String officeName, int delayMs, double bandwidthMbitS) throws IOException {
+    cluster.slowLink(officeName, delayMs, bandwidthMbitS);
+  }
+
+  @Override
   public void setLinkCut(String officeName, boolean isCut) throws IOException {
     if (isCut) {
       cluster.cutLink(officeName, LinkConditions.Direction.BOTH);

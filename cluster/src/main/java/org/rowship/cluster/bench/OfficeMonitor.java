@@ -17,6 +17,9 @@ final class OfficeMonitor implements AutoCloseable {
       WHERE position('cli.Main\\000run\\000' IN command) > 0 AND position(? IN command) > 0
       """;
 
+  private static final String INTERNAL_ERROR_STATE = "XX000";
+  private static final int MAX_SAMPLE_ATTEMPT_COUNT = 10;
+
   private final BenchOffice office;
   private final int agentPid;
   private Connection connection;
@@ -25,10 +28,12 @@ final class OfficeMonitor implements AutoCloseable {
     this.office = office;
     connection = office.connectAsAdmin();
     agentPid =
-        Sql.queryInt(
-            connection,
-            AGENT_PID,
-            (Object) office.agentArgument().getBytes(StandardCharsets.UTF_8));
+        queryProcesses(
+            () ->
+                Sql.queryInt(
+                    connection,
+                    AGENT_PID,
+                    (Object) office.agentArgument().getBytes(StandardCharsets.UTF_8)));
   }
 
   String getName() {
@@ -49,6 +54,28 @@ final class OfficeMonitor implements AutoCloseable {
   }
 
   OfficeSample takeSample() throws SQLException {
+    return queryProcesses(this::readSample);
+  }
+
+  @FunctionalInterface
+  private interface ProcessQuery<T> {
+    T run() throws SQLException;
+  }
+
+  private static <T> T queryProcesses(ProcessQuery<T> query) throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return query.run();
+      } catch (SQLException e) {
+        // A process or a thread has ended between the opening and the reading of its file.
+        if (!INTERNAL_ERROR_STATE.equals(e.getSQLState()) || attempt == MAX_SAMPLE_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private OfficeSample readSample() throws SQLException {
     long nanos = System.nanoTime();
     Map<String, Map<Integer, Long>> cpuTicks = new HashMap<>();
     Sql.forEachRow(

@@ -20,13 +20,13 @@ import org.rowship.cluster.process.Polling;
 import org.rowship.cluster.proxy.LinkTraffic;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
-import org.rowship.storage.catalog.LocalState;
 
 /**
  * Under live traffic, cuts off a depot, edits on both sides, heals the link and checks all copies.
  */
 public final class Scenario {
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final double RATE_TABLE_SHARE = 0.01;
   private static final int MARKER_ROUND_COUNT = 3;
 
   private final Deployment deployment;
@@ -59,7 +59,7 @@ public final class Scenario {
     }
     markerRound = runIndex * MARKER_ROUND_COUNT;
     numbers = new ShipmentNumbers(options, runIndex);
-    traffic = new LiveTraffic(deployment, network, numbers, options);
+    traffic = new LiveTraffic(deployment, network, numbers, options, RATE_TABLE_SHARE);
     probe = new LatencyProbe((long) runIndex << Integer.SIZE);
   }
 
@@ -84,32 +84,31 @@ public final class Scenario {
     }
     ScenarioResult.Phase before = startLiveTraffic(tasks);
 
+    List<String> cutNames = network.getCutNames();
+    String cutText = cutNames.size() == 1 ? depot : cutNames.size() + " depots";
     printLine(
         "Cutting off %s: it changes %,d shipments, the others %,d, and both the same %,d",
-        depot, options.backlogRowCount(), options.missedRowCount(), options.computeConflictCount());
-    deployment.setLinkCut(depot, true);
+        cutText,
+        options.backlogRowCount(),
+        options.missedRowCount(),
+        options.computeConflictCount());
+    setLinksCut(true);
     Sample cut = takeSample();
-    saved =
-        saved.add(
-            new Backlog(options, numbers)
-                .writeEdits(
-                    deployment.getOffice(depot),
-                    network.getConnectedWriterNames().stream()
-                        .map(deployment::getOffice)
-                        .toList()));
+    saved = saved.add(writeBacklogs());
     // After a real outage, the first change of each page logs its image.
     Parallel.forEach(deployment.getOffices(), office -> office.executeAsAdmin("CHECKPOINT"));
     Markers markers = writeMarkers();
-    new Markers(markers.round(), monitors.size() - 1)
+    new Markers(markers.round(), monitors.size() - cutNames.size())
         .waitUntilApplied(
-            monitors.stream().filter(monitor -> !monitor.getName().equals(depot)).toList(),
+            monitors.stream().filter(monitor -> !cutNames.contains(monitor.getName())).toList(),
             options.timeout(),
             log);
 
-    printLine("Healing the link of %s", depot);
+    printLine("Healing the link of %s", cutText);
     Map<String, OfficeSample> healSamples = sampleOffices();
     Sample heal = takeSample();
-    deployment.setLinkCut(depot, false);
+    double healEpochSeconds = System.currentTimeMillis() / 1e3;
+    setLinksCut(false);
     Map<String, OfficeSample> caughtUpSamples =
         markers.waitUntilApplied(monitors, options.timeout(), log);
     Sample caughtUp = takeSample();
@@ -123,6 +122,7 @@ public final class Scenario {
     writeMarkers().waitUntilApplied(monitors, options.timeout(), log);
     return new ScenarioResult(
         options,
+        healEpochSeconds,
         computeSeconds(heal, caughtUp),
         computeSeconds(stop, takeSample()),
         network.getProbeSourceName() + " to " + network.getProbeTargetName(),
@@ -132,21 +132,42 @@ public final class Scenario {
         getPeakRssBytes(true),
         getPeakRssBytes(false),
         saved,
-        ResultChecker.findProblems(deployment, options.workload(), saved, conflictCount));
+        ResultChecker.findProblems(
+            deployment.getOffices(), options.workload(), saved, conflictCount));
+  }
+
+  private void setLinksCut(boolean isCut) throws IOException {
+    for (String name : network.getCutNames()) {
+      deployment.setLinkCut(name, isCut);
+    }
+  }
+
+  /** A partial depot cannot edit the others' rows, so the head office changes those. */
+  private Totals writeBacklogs() throws IOException, SQLException {
+    if (!network.isScoped() || options.missedRowCount() == 0) {
+      return new Backlog(options, numbers)
+          .writeEdits(
+              deployment.getOffice(depot),
+              network.getConnectedWriterNames().stream().map(deployment::getOffice).toList());
+    }
+    long firstId = network.getSites().getLastLiveNumber() + 1;
+    MassUpdate.updateShipments(
+        deployment.getHead(), firstId, options.rowCount(), options.rowCount());
+    try (Connection connection = deployment.getHead().connect()) {
+      long updateCount =
+          Sql.queryLong(
+              connection,
+              "SELECT count(*) FROM shipment WHERE id BETWEEN ? AND ?",
+              firstId,
+              options.rowCount());
+      return new Totals(0, updateCount, 0, 0);
+    }
   }
 
   private void prepareOffices(TaskGroup tasks)
       throws IOException, SQLException, InterruptedException {
     for (BenchOffice office : deployment.getOffices()) {
-      try (Connection connection = office.connectAsAdmin()) {
-        // On separate hosts, the returning depot has no link before the benchmark starts.
-        for (long seconds = 0; !LocalState.hasRows(connection); seconds++) {
-          if (seconds > options.timeout().toSeconds()) {
-            throw new IOException(office.name() + " has no first copy after " + seconds + " s");
-          }
-          TimeUnit.SECONDS.sleep(1);
-        }
-      }
+      office.waitUntilHasRows(options.timeout());
       monitors.add(tasks.register(new OfficeMonitor(office)));
     }
     deployment.slowLinks(options.delayMs(), options.bandwidthMbitS());

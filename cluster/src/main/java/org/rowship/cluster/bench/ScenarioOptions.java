@@ -33,6 +33,7 @@ public record ScenarioOptions(
     Duration timeout) {
   public static final int MIN_LIVE_ROW_COUNT = 1000;
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
+  private static final int MIN_SCOPED_ROWS_PER_OFFICE = 500;
   private static final int MAX_OFFICE_COUNT = 400;
   private static final int MAX_EDITS_PER_SECOND = 100_000;
 
@@ -52,6 +53,11 @@ public record ScenarioOptions(
         "--rows, --backlog-rows and --missed-rows must not be negative");
     checkArgument(
         delayMs >= 0 && bandwidthMbitS >= 0, "--delay-ms and --mbit-s must not be negative");
+    checkArgument(
+        workload != Workload.SCOPED
+            || (officeCount >= 6 && rowCount >= MIN_SCOPED_ROWS_PER_OFFICE * officeCount),
+        "--workload scoped needs at least 6 offices, and %s rows for each",
+        MIN_SCOPED_ROWS_PER_OFFICE);
     checkArgument(transactionRowCount > 0, "--transaction-rows must be positive");
     checkArgument(liveDuration.toMillis() > 0, "--live-duration must be positive");
     checkArgument(

@@ -10,12 +10,14 @@ import org.HdrHistogram.Histogram;
 /**
  * The measurements of a {@link Scenario}.
  *
+ * @param healEpochSeconds the time of the heal, for comparison with the hosts' own records
  * @param catchUpSeconds from the heal until every office has all that was saved before it
  * @param settleSeconds from the last live edit until every office has it
  * @param problems empty if the result is right
  */
 public record ScenarioResult(
     ScenarioOptions options,
+    double healEpochSeconds,
     double catchUpSeconds,
     double settleSeconds,
     String probePath,
@@ -153,10 +155,6 @@ public record ScenarioResult(
 
   /** Throws an error that names the first problems, if there are any. */
   public void checkCorrect() {
-    if (!problems.isEmpty()) {
-      throw new IllegalStateException(
-          "wrong result, with %d problems: %s"
-              .formatted(problems.size(), String.join("; ", problems.stream().limit(5).toList())));
-    }
+    ResultChecker.checkNoProblems(problems);
   }
 }

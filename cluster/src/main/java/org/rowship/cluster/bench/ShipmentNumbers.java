@@ -6,25 +6,40 @@ import com.google.common.math.LongMath;
 
 /**
  * Maps consecutive indexes to shipments that are scattered over the table, one to one. Each run on
- * the same offices deletes further seeded rows, and updates others than the run before it.
+ * the same offices deletes further seeded rows, and updates others than the run before it. With
+ * partial depots, the indexes cover only the backlog's rows of {@link ShipmentSites}.
  */
 final class ShipmentNumbers {
   private final long rowCount;
+  private final long firstInserted;
+  private final long rowsPerBlock;
+  private final long blockSize;
   private final long stride;
   private final long firstDeleted;
   private final long firstRemaining;
   private final long rotation;
 
   ShipmentNumbers(ScenarioOptions options, long runIndex) {
-    rowCount = options.rowCount();
-    firstDeleted = runIndex * options.computeDeleteCount();
+    this(options, runIndex, runIndex * options.computeDeleteCount());
+  }
+
+  private ShipmentNumbers(ScenarioOptions options, long runIndex, long firstDeleted) {
+    FreightNetwork network = new FreightNetwork(options);
+    ShipmentSites sites = network.getSites();
+    rowCount = network.isScoped() ? sites.getBacklogRowCount() : options.rowCount();
+    rowsPerBlock = network.isScoped() ? sites.backlogRowsPerBlock() : 1;
+    blockSize = network.isScoped() ? sites.getBlockSize() : 1;
+    firstInserted = options.rowCount() + firstDeleted + 1;
+    this.firstDeleted = firstDeleted;
     firstRemaining = firstDeleted + options.computeDeleteCount();
     rotation = runIndex * options.computeUpdatedRowCount();
     long minRowCount =
-        firstRemaining + options.computeUpdatedRowCount() + ScenarioOptions.MIN_LIVE_ROW_COUNT;
+        firstRemaining
+            + (network.isScoped() ? options.computeUpdateCount() : options.computeUpdatedRowCount())
+            + ScenarioOptions.MIN_LIVE_ROW_COUNT;
     checkArgument(
         rowCount >= minRowCount,
-        "--rows must be at least %s, for the backlogs of %s runs and the live traffic, but is %s",
+        "--rows is too low: the backlogs and the live traffic need %s rows for %s runs, but have %s",
         minRowCount,
         runIndex + 1,
         rowCount);
@@ -33,6 +48,11 @@ final class ShipmentNumbers {
       candidate++;
     }
     stride = candidate;
+  }
+
+  /** Skips the seeded rows that earlier runs have deleted. */
+  static ShipmentNumbers ofRemainingRows(ScenarioOptions options, long remainingCount) {
+    return new ShipmentNumbers(options, 0, options.rowCount() - remainingCount);
   }
 
   /** Returns the number of seeded rows that are left after this run. */
@@ -55,10 +75,13 @@ final class ShipmentNumbers {
   }
 
   long getFirstInsertedNumber() {
-    return rowCount + firstDeleted + 1;
+    return firstInserted;
   }
 
   private String scatterSql(String position) {
-    return "(%s) * %s %% %s + 1".formatted(position, stride, rowCount);
+    String index = "(%s) * %s %% %s".formatted(position, stride, rowCount);
+    return blockSize == 1
+        ? index + " + 1"
+        : "%1$s / %2$d * %3$d + %1$s %% %2$d + 1".formatted(index, rowsPerBlock, blockSize);
   }
 }

@@ -2,6 +2,7 @@ package org.rowship.cluster.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.Connection;
@@ -9,17 +10,16 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.LocalOffice;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.Parallel;
-import org.rowship.cluster.process.Polling;
-import org.rowship.cluster.proxy.LinkTraffic;
+import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
 
@@ -28,78 +28,78 @@ import org.rowship.platform.task.TaskGroup;
  * copies together, exchange live edits, and catch up together on a change of every shipment.
  */
 public final class SubsetBenchmark {
-  private static final String UPDATE_ALL =
+  private static final String DISK_USAGE =
       """
-      DO $$
-      DECLARE
-        ids bigint[];
-      BEGIN
-        SET synchronous_commit = off;
-        FOR ids IN SELECT array_agg(id) FROM (SELECT id, row_number() OVER (ORDER BY id) / 10 AS batch FROM shipment) s GROUP BY batch LOOP
-          UPDATE shipment SET status = 'invoiced', price = random() * 3000, revision = revision + 1 WHERE id = ANY (ids);
-          COMMIT;
-        END LOOP;
-      END $$
-      """;
-
-  private static final String DISK_BYTES =
-      """
-      SELECT pg_total_relation_size('shipment') + pg_total_relation_size('scan'), pg_total_relation_size('customer'),
+      SELECT (SELECT count(*) FROM shipment),
+        pg_total_relation_size('shipment') + pg_total_relation_size('scan'), pg_total_relation_size('customer'),
         (SELECT sum(pg_total_relation_size(oid)) FROM pg_class WHERE relnamespace = 'rowship'::regnamespace AND relkind = 'r')
       """;
 
-  private final LocalCluster cluster;
-  private final LocalDeployment deployment;
+  private final Deployment deployment;
   private final SubsetNetwork network;
   private final Duration timeout;
   private final PrintStream log;
   private final ShipmentModel model;
-  private final List<String> depotNames = new ArrayList<>(List.of(SubsetNetwork.FULL_DEPOT));
+  private final List<String> depotNames;
   private final List<SubsetResult.Phase> phases = new ArrayList<>();
+  private int markerRound;
 
+  /** The depots of {@code deployment} have no rows, and their links are cut. */
   public SubsetBenchmark(
-      LocalCluster cluster, SubsetNetwork network, Duration timeout, PrintStream log)
+      Deployment deployment, SubsetNetwork network, Duration timeout, PrintStream log)
       throws SQLException {
-    this.cluster = cluster;
+    this.deployment = deployment;
     this.network = network;
     this.timeout = timeout;
     this.log = log;
-    deployment = new LocalDeployment(cluster);
-    model = new ShipmentModel(cluster);
-    network.getDepotSites().forEach(site -> depotNames.add(SubsetNetwork.getDepotName(site)));
+    model = new ShipmentModel(deployment, network);
+    depotNames = network.getDepotNames();
   }
 
-  public SubsetResult run(int editsPerSecond, Duration liveDuration) throws Exception {
-    log.println("Rebuilding the depots");
-    setLinksCut(true);
-    Parallel.forEach(depotNames, this::rebuildDepot);
-    measurePhase("first copy", () -> setLinksCut(false));
+  /** Cuts the depots' links, and replaces their disks by empty ones. */
+  public static void rebuildDepots(LocalCluster cluster, SubsetNetwork network) throws IOException {
+    for (String name : network.getDepotNames()) {
+      cluster.cutLink(name, LinkConditions.Direction.BOTH);
+    }
+    Parallel.forEach(
+        network.getDepotNames(),
+        name -> {
+          LocalOffice depot = cluster.getOffice(name);
+          depot.stop();
+          Commands.runCommand("rm", "-rf", depot.getDirectory().toString());
+          cluster.start(name, ProcessKind.BOTH);
+        });
+  }
 
-    log.println("Writing live edits");
+  /** The full depot's link has only the delay of {@code speed}, since it would take far longer. */
+  public SubsetResult run(LinkConditions speed, int editsPerSecond, Duration liveDuration)
+      throws Exception {
+    for (String name : depotNames) {
+      deployment.slowLink(
+          name,
+          speed.delayMs(),
+          name.equals(SubsetNetwork.FULL_DEPOT) ? 0 : speed.bandwidthMbitS());
+    }
+    List<BenchOffice> head = List.of(deployment.getHead());
+    waitForMarkers(head, List.of(SubsetNetwork.HUB));
+    measurePhase("first copy", head, () -> setLinksCut(false));
+
     long editCount = editsPerSecond * liveDuration.toMillis() / 1000;
-    measurePhase("live", () -> writeLiveEdits(editCount, liveDuration));
+    measurePhase("live", deployment.getOffices(), () -> writeLiveEdits(editCount, liveDuration));
     double liveSeconds = phases.get(1).depots().get(0).seconds();
 
     log.println("Changing every shipment while the depots are cut off");
     setLinksCut(true);
-    deployment.getHead().executeAsAdmin(UPDATE_ALL);
-    model.shipmentsById.replaceAll((id, shipment) -> shipment.incrementRevision());
-    waitForMarker(List.of(SubsetNetwork.HUB), -1);
-    measurePhase("catch-up", () -> setLinksCut(false));
+    MassUpdate.updateShipments(deployment.getHead(), 1, network.shipmentCount(), Long.MAX_VALUE);
+    model.incrementRevisions();
+    waitForMarkers(head, List.of(SubsetNetwork.HUB));
+    measurePhase("catch-up", head, () -> setLinksCut(false));
 
     List<SubsetResult.Depot> depots = new ArrayList<>();
-    depots.add(measureDisk(SubsetNetwork.FULL_DEPOT, 1));
-    for (int site : network.getDepotSites()) {
-      depots.add(measureDisk(SubsetNetwork.getDepotName(site), model.computeShare(site)));
+    for (String name : depotNames) {
+      depots.add(measureDisk(name));
     }
     return new SubsetResult(network, depots, editCount / liveSeconds, phases);
-  }
-
-  private void rebuildDepot(String name) throws IOException {
-    LocalOffice depot = cluster.getOffice(name);
-    depot.stop();
-    Commands.runCommand("rm", "-rf", depot.getDirectory().toString());
-    cluster.start(name, ProcessKind.BOTH);
   }
 
   private void setLinksCut(boolean isCut) throws IOException {
@@ -119,106 +119,105 @@ public final class SubsetBenchmark {
                   depotNames.contains(name) ? name : SubsetNetwork.HEAD, key -> new ArrayList<>())
               .add(id);
         });
+    int idCount = model.shipmentsById.size();
     Parallel.forEach(
         idsByOfficeName.entrySet(),
         idsByOfficeName.size(),
         entry ->
             new SubsetWriter(network, deployment.getOffice(entry.getKey()), model, entry.getValue())
-                .writeEdits(editCount, duration));
+                .writeEdits(editCount * entry.getValue().size() / idCount, duration));
   }
 
-  /** Measures from the start of {@code action} until all have converged, and checks the rows. */
-  private void measurePhase(String name, TaskGroup.Task action) throws Exception {
-    List<String> officeNames = new ArrayList<>(depotNames);
-    officeNames.add(SubsetNetwork.HUB);
-    Map<String, OfficeSample> startSamples = takeSamples(officeNames);
-    Map<String, LinkTraffic> startTraffic = cluster.getLinkTraffic();
+  /**
+   * Measures from the start of {@code action} until each office has what {@code writers} have
+   * saved, and checks the rows.
+   */
+  private void measurePhase(String name, List<BenchOffice> writers, TaskGroup.Task action)
+      throws Exception {
+    log.println("Measuring: " + name);
+    List<String> officeNames = Lists.transform(deployment.getOffices(), BenchOffice::name);
+    Map<String, OfficeSample> startSamples = new ConcurrentHashMap<>();
+    Parallel.forEach(
+        officeNames, officeName -> startSamples.put(officeName, takeSample(officeName)));
+    Map<String, Long> startByteCounts = countLinkBytes();
     long startReadCount = countHubReads();
     long startNanos = System.nanoTime();
     action.run();
-    Map<String, Long> arrivalNanos = waitForMarker(depotNames, phases.size());
-    cluster.waitUntilConverged(timeout);
+    Map<String, OfficeSample> endSamples = waitForMarkers(writers, officeNames);
+    endSamples.put(SubsetNetwork.HUB, takeSample(SubsetNetwork.HUB));
 
-    Map<String, LinkTraffic> endTraffic = cluster.getLinkTraffic();
-    Map<String, ScenarioResult.Usage> usages = new HashMap<>();
-    takeSamples(officeNames)
-        .forEach(
-            (officeName, sample) ->
-                usages.put(
-                    officeName,
-                    sample.computeUsageSince(requireNonNull(startSamples.get(officeName)))));
+    Map<String, Long> endByteCounts = countLinkBytes();
+    Function<String, ScenarioResult.Usage> getUsage =
+        officeName ->
+            requireNonNull(endSamples.get(officeName))
+                .computeUsageSince(requireNonNull(startSamples.get(officeName)));
     List<SubsetResult.Cost> costs = new ArrayList<>();
     for (String depotName : depotNames) {
-      ScenarioResult.Usage usage = requireNonNull(usages.get(depotName));
+      ScenarioResult.Usage usage = getUsage.apply(depotName);
       costs.add(
           new SubsetResult.Cost(
               depotName,
-              (requireNonNull(arrivalNanos.get(depotName)) - startNanos) / 1e9,
-              requireNonNull(endTraffic.get(depotName)).sumByteCounts()
-                  - requireNonNull(startTraffic.get(depotName)).sumByteCounts(),
-              usage.computeReplicationCoreCount() * usage.seconds()));
+              (requireNonNull(endSamples.get(depotName)).nanos() - startNanos) / 1e9,
+              requireNonNull(endByteCounts.get(depotName))
+                  - requireNonNull(startByteCounts.get(depotName)),
+              usage.computeReplicationCoreCount() * usage.seconds(),
+              usage.cpuSeconds().getOrDefault("backends", 0.0)));
     }
-    phases.add(
+    SubsetResult.Phase phase =
         new SubsetResult.Phase(
-            name,
-            costs,
-            requireNonNull(usages.get(SubsetNetwork.HUB)).cpuSeconds(),
-            countHubReads() - startReadCount));
-    model.checkOffices(cluster);
+            name, costs, getUsage.apply(SubsetNetwork.HUB), countHubReads() - startReadCount);
+    phases.add(phase);
+    log.println("  " + phase.describeHub());
+    model.checkOffices();
   }
 
-  /** Writes a marker at the head office, and returns when it arrived at each office. */
-  private Map<String, Long> waitForMarker(List<String> officeNames, int round)
-      throws IOException, SQLException {
-    deployment.getHead().executeAsAdmin("INSERT INTO marker VALUES (%d, 1)".formatted(round));
-    Map<String, Long> arrivalNanos = new ConcurrentHashMap<>();
-    Parallel.forEach(
-        officeNames,
-        officeNames.size(),
-        name -> {
-          try (OfficeMonitor monitor = new OfficeMonitor(deployment.getOffice(name))) {
-            Polling.waitUntil("the marker at " + name, timeout, () -> hasMarker(monitor, round));
-            arrivalNanos.put(name, System.nanoTime());
-          }
-        });
-    return arrivalNanos;
-  }
-
-  private static boolean hasMarker(OfficeMonitor monitor, int round) throws IOException {
+  /** Writes a marker at each of {@code writers}, and samples each office when it has them all. */
+  private Map<String, OfficeSample> waitForMarkers(
+      List<BenchOffice> writers, List<String> officeNames) throws Exception {
+    List<OfficeMonitor> monitors = new ArrayList<>();
     try {
-      return monitor.countMarkers(round) > 0;
-    } catch (SQLException e) {
-      throw new IOException(e);
-    }
-  }
-
-  private Map<String, OfficeSample> takeSamples(List<String> officeNames) throws SQLException {
-    Map<String, OfficeSample> samples = new LinkedHashMap<>();
-    for (String name : officeNames) {
-      try (OfficeMonitor monitor = new OfficeMonitor(deployment.getOffice(name))) {
-        samples.put(name, monitor.takeSample());
+      for (String name : officeNames) {
+        monitors.add(new OfficeMonitor(deployment.getOffice(name)));
+      }
+      return Markers.write(markerRound++, writers).waitUntilApplied(monitors, timeout, log);
+    } finally {
+      for (OfficeMonitor monitor : monitors) {
+        monitor.close();
       }
     }
-    return samples;
+  }
+
+  private OfficeSample takeSample(String officeName) throws SQLException {
+    try (OfficeMonitor monitor = new OfficeMonitor(deployment.getOffice(officeName))) {
+      return monitor.takeSample();
+    }
+  }
+
+  private Map<String, Long> countLinkBytes() throws IOException {
+    Map<String, Long> byteCounts = new HashMap<>();
+    for (String name : depotNames) {
+      byteCounts.put(name, deployment.getLinkTraffic(name).sumByteCounts());
+    }
+    return byteCounts;
   }
 
   /** A connection that stays open reports its reads up to 10 s late. */
   private long countHubReads() throws SQLException {
-    try (Connection connection = cluster.getOffice(SubsetNetwork.HUB).connectAsAdmin()) {
+    try (Connection connection = deployment.getOffice(SubsetNetwork.HUB).connectAsAdmin()) {
       return Sql.queryLong(
           connection,
           "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relid = 'shipment'::regclass");
     }
   }
 
-  private SubsetResult.Depot measureDisk(String name, double rowShare) throws SQLException {
-    try (Connection connection = cluster.getOffice(name).connectAsAdmin()) {
+  private SubsetResult.Depot measureDisk(String name) throws SQLException {
+    try (Connection connection = deployment.getOffice(name).connectAsAdmin()) {
       return Sql.queryOne(
           connection,
-          DISK_BYTES,
+          DISK_USAGE,
           row ->
               new SubsetResult.Depot(
-                  name, rowShare, row.getLong(1), row.getLong(2), row.getLong(3)));
+                  name, row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4)));
     }
   }
 }

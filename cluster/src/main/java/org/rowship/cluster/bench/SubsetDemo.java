@@ -19,7 +19,8 @@ public record SubsetDemo(LocalCluster cluster, Duration timeout, PrintStream log
   public static final SubsetNetwork NETWORK = new SubsetNetwork(3, 3, 10_000);
 
   public void run() throws Exception {
-    ShipmentModel model = new ShipmentModel(cluster);
+    Deployment deployment = new LocalDeployment(cluster);
+    ShipmentModel model = new ShipmentModel(deployment, NETWORK);
     for (LocalOffice office : cluster.getOffices()) {
       try (Connection connection = office.connect()) {
         log.printf(
@@ -36,7 +37,6 @@ public record SubsetDemo(LocalCluster cluster, Duration timeout, PrintStream log
       printHolders(id);
 
       log.println("Cut off, depot-1 reroutes it to site 3, and then reconnects");
-      Deployment deployment = new LocalDeployment(cluster);
       deployment.setLinkCut("depot-1", true);
       Sql.update(depot, "UPDATE shipment SET to_site = 3 WHERE id = ?", id);
       deployment.setLinkCut("depot-1", false);
@@ -46,7 +46,7 @@ public record SubsetDemo(LocalCluster cluster, Duration timeout, PrintStream log
       log.println("depot-1 tries to move it out of its own subscription");
       log.println("  " + describeRefusal(depot, id));
     }
-    model.checkOffices(cluster);
+    model.checkOffices();
     log.println("Each office has exactly its rows.");
   }
 

@@ -12,7 +12,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
-import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
@@ -70,7 +69,8 @@ public record SubsetNetwork(int depotCount, int siteCount, int shipmentCount) {
         siteCount);
   }
 
-  public NetworkFiles writeFiles(Path directory) throws IOException {
+  /** Returns the offices in the order of their IDs, which start at 1. */
+  public List<Office> getOffices() {
     List<Office> offices =
         new ArrayList<>(
             List.of(
@@ -82,6 +82,20 @@ public record SubsetNetwork(int depotCount, int siteCount, int shipmentCount) {
           new Office(offices.size() + 1, getDepotName(site), 2, null, false)
               .withSubscription(Subscription.of(List.of(String.valueOf(site)))));
     }
+    return offices;
+  }
+
+  /** Returns the full depot, and then the partial ones. */
+  public List<String> getDepotNames() {
+    return getOffices().stream().skip(2).map(Office::name).toList();
+  }
+
+  public NetworkFiles writeFiles(Path directory) throws IOException {
+    return writeFiles(directory, List.of());
+  }
+
+  /** Takes the host of each office, or none for a local cluster. */
+  public NetworkFiles writeFiles(Path directory, List<String> hosts) throws IOException {
     Map<String, Integer> variables =
         Map.of(
             "shipment_count", shipmentCount,
@@ -89,7 +103,7 @@ public record SubsetNetwork(int depotCount, int siteCount, int shipmentCount) {
             "customer_count", 1 + shipmentCount / 100);
     return NetworkFiles.write(
         directory,
-        new NetworkConfig(new Topology(offices), TABLES),
+        new NetworkConfig(HostDeployment.createTopology(getOffices(), hosts), TABLES),
         SqlTemplate.render("subset_schema.sql", variables),
         SqlTemplate.render("subset_seed.sql", variables));
   }

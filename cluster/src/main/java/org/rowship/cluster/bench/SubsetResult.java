@@ -17,23 +17,37 @@ public record SubsetResult(
   /**
    * What one depot stores at the end.
    *
-   * @param rowShare its share of the shipments
    * @param rowshipBytes the schema {@code rowship}, which has the log and the tombstones
    */
   public record Depot(
-      String name, double rowShare, long scopedBytes, long sharedBytes, long rowshipBytes) {}
+      String name, long shipmentCount, long scopedBytes, long sharedBytes, long rowshipBytes) {}
 
   /**
    * The cost of one phase.
    *
-   * @param hubCpuSeconds by kind of process
    * @param hubReadRowCount the shipments that the hub's server has read
    */
   public record Phase(
-      String name, List<Cost> depots, Map<String, Double> hubCpuSeconds, long hubReadRowCount) {}
+      String name, List<Cost> depots, ScenarioResult.Usage hubUsage, long hubReadRowCount) {
+    String describeHub() {
+      Map<String, Double> cpuSeconds = hubUsage.cpuSeconds();
+      return String.format(
+          Locale.ROOT,
+          "In %.1f s, the hub used %.1f s of CPU in its agent, of which %.1f s to filter and send, and %.1f s in that agent's connections. It read %,d shipments.",
+          hubUsage.seconds(),
+          cpuSeconds.getOrDefault("agent", 0.0),
+          cpuSeconds.getOrDefault("link_threads", 0.0),
+          cpuSeconds.getOrDefault("backends", 0.0),
+          hubReadRowCount);
+    }
+  }
 
-  /** {@code cpuSeconds} counts the depot's agent and that agent's connections. */
-  public record Cost(String name, double seconds, long linkBytes, double cpuSeconds) {}
+  /**
+   * {@code cpuSeconds} counts the depot's agent and that agent's connections, and {@code
+   * backendCpuSeconds} only the latter, which apply the rows.
+   */
+  public record Cost(
+      String name, double seconds, long linkBytes, double cpuSeconds, double backendCpuSeconds) {}
 
   @Override
   public String formatText() {
@@ -46,9 +60,9 @@ public record SubsetResult(
       long tableBytes = depot.scopedBytes() + depot.sharedBytes();
       disk.addRow(
           depot.name(),
-          String.format(Locale.ROOT, "%.1f%%", 100 * depot.rowShare()),
-          formatBytes(tableBytes, full.scopedBytes() * depot.rowShare() + full.sharedBytes()),
-          formatBytes(depot.rowshipBytes(), full.rowshipBytes() * depot.rowShare()));
+          String.format(Locale.ROOT, "%.1f%%", 100 * getRowShare(depot)),
+          formatBytes(tableBytes, full.scopedBytes() * getRowShare(depot) + full.sharedBytes()),
+          formatBytes(depot.rowshipBytes(), full.rowshipBytes() * getRowShare(depot)));
     }
     text.append(disk);
     for (Phase phase : phases) {
@@ -60,25 +74,29 @@ public record SubsetResult(
 
   private String formatPhase(Phase phase) {
     TextTable table =
-        new TextTable(phase.name().toUpperCase(Locale.ROOT), "ELAPSED", "LINK", "CPU");
+        new TextTable(
+            phase.name().toUpperCase(Locale.ROOT), "ELAPSED", "LINK", "CPU", "OF IT IN SQL");
     Cost full = phase.depots().get(0);
     for (int index = 0; index < depots.size(); index++) {
       Cost cost = phase.depots().get(index);
-      double share = depots.get(index).rowShare();
+      double share = getRowShare(depots.get(index));
       table.addRow(
           cost.name(),
           Units.formatSeconds(cost.seconds()),
           formatBytes(cost.linkBytes(), full.linkBytes() * share),
-          String.format(Locale.ROOT, "%.1f s", cost.cpuSeconds())
-              + formatFactor(cost.cpuSeconds(), full.cpuSeconds() * share));
+          formatCpuTime(cost.cpuSeconds(), full.cpuSeconds() * share),
+          formatCpuTime(cost.backendCpuSeconds(), full.backendCpuSeconds() * share));
     }
-    return table
-        + String.format(
-            Locale.ROOT,
-            "The hub used %.1f s of CPU in its agent and %.1f s in that agent's connections, and read %,d shipments.%n",
-            phase.hubCpuSeconds().getOrDefault("agent", 0.0),
-            phase.hubCpuSeconds().getOrDefault("backends", 0.0),
-            phase.hubReadRowCount());
+    return table + phase.describeHub() + "\n";
+  }
+
+  private double getRowShare(Depot depot) {
+    return (double) depot.shipmentCount() / (double) depots.get(0).shipmentCount();
+  }
+
+  private static String formatCpuTime(double seconds, double proportionalSeconds) {
+    return String.format(Locale.ROOT, "%.1f s", seconds)
+        + formatFactor(seconds, proportionalSeconds);
   }
 
   private static String formatBytes(long bytes, double proportionalBytes) {

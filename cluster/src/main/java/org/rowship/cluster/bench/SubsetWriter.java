@@ -31,11 +31,12 @@ final class SubsetWriter {
     random = new SplittableRandom(office.id());
   }
 
-  /** Spreads its share of {@code totalEditCount} over {@code duration}, or takes longer. */
-  void writeEdits(long totalEditCount, Duration duration) throws SQLException {
-    long editCount = totalEditCount * ids.size() / network.shipmentCount();
+  /** Spreads {@code editCount} edits over {@code duration}, or takes longer. */
+  void writeEdits(long editCount, Duration duration) throws SQLException {
     long startNanos = System.nanoTime();
     try (Connection connection = office.connect()) {
+      // One connection could otherwise not reach the busiest site's rate.
+      Sql.execute(connection, "SET synchronous_commit = off");
       for (long index = 0; index < editCount; index++) {
         LockSupport.parkNanos(
             startNanos + duration.toNanos() / editCount * index - System.nanoTime());

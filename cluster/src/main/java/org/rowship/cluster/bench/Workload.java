@@ -48,6 +48,14 @@ public enum Workload {
   /** The rows need edit tokens. */
   PROTECTED(""),
 
+  /** Each depot holds only the shipments from and to its site. The table has five indexes. */
+  SCOPED(
+      """
+      ALTER TABLE shipment DROP CONSTRAINT shipment_pkey, ADD PRIMARY KEY (id, origin_depot, destination_depot);
+      CREATE UNIQUE INDEX ON shipment (id);
+      CREATE INDEX ON shipment (origin_depot);
+      """),
+
   /**
    * Shipments of about 500 bytes with jsonb and foreign keys. Each is updated twice, mostly in a
    * few short columns, and scanned twice. Each transaction also updates two of its office's busy
@@ -82,7 +90,8 @@ public enum Workload {
 
   List<String> getTableNames() {
     List<String> names =
-        Lists.newArrayList("shipment", "customer", "rate", "parcel", "probe", "marker");
+        Lists.newArrayList(
+            "shipment", "customer", "rate", "parcel", "probe", "marker", "heartbeat");
     if (this == REALISTIC) {
       names.addAll(List.of("vehicle", "depot_summary", "scan"));
     }
@@ -130,7 +139,7 @@ public enum Workload {
     variables.put(
         "assignments",
         (this == REALISTIC ? "" : ", price = random() * 3000")
-            + (this == LIGHT || this == REALISTIC
+            + (this == LIGHT || this == REALISTIC || this == SCOPED
                 ? ""
                 : ", destination_depot = (destination_depot + 1) % 40")
             + (this == WIDE ? ", note = " + variables.get("note") : ""));

@@ -2,19 +2,12 @@ package org.rowship.cluster.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.net.HostAndPort;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.bench.FreightNetwork;
 import org.rowship.cluster.bench.HostDeployment;
 import org.rowship.cluster.bench.ScenarioOptions;
-import org.rowship.platform.pki.CertificateAuthority;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 /** {@code rowship bench}. */
 @Command(
@@ -24,6 +17,7 @@ import picocli.CommandLine.Option;
       "Fails if copies differ, a saved edit is missing or the number of conflicts is wrong."
     },
     subcommands = {
+      FailoverBenchCommand.class,
       NativeBenchCommand.class,
       MergeBenchCommand.class,
       WriteBenchCommand.class,
@@ -31,35 +25,13 @@ import picocli.CommandLine.Option;
     },
     footer = "  rowship bench --offices 7 --rows 1000000 --delay-ms 10 --mbit-s 100 --json")
 public final class BenchCommand extends ScenarioCommand {
-  @Option(
-      names = "--hosts",
-      paramLabel = "HOST",
-      split = ",",
-      description =
-          "Use the offices that benchmarks/office.sh runs on these hosts: the head office, the hubs, the depots.")
-  private List<String> hosts = new ArrayList<>();
-
-  @Option(
-      names = "--proxy-listen",
-      paramLabel = "HOST:PORT",
-      description =
-          "With --hosts: this machine's address, through which the returning depot dials its parent.")
-  private @Nullable HostAndPort proxyListen;
-
-  @Option(
-      names = "--write-files",
-      paramLabel = "DIR",
-      description = "With --hosts: only write the input directory of benchmarks/office.sh.")
-  private @Nullable Path inputDirectory;
+  @Mixin private HostOptions hostOptions;
 
   @Override
   public Integer call() throws Exception {
-    if (hosts.isEmpty() && proxyListen == null && inputDirectory == null) {
+    List<String> hosts = hostOptions.getHosts();
+    if (hosts.isEmpty()) {
       return super.call();
-    }
-    if (hosts.isEmpty() || proxyListen == null || !proxyListen.hasPort()) {
-      throw new IllegalArgumentException(
-          "separate hosts need both --hosts and --proxy-listen HOST:PORT");
     }
     ScenarioOptions options = createOptions(hosts.size());
     checkArgument(
@@ -68,26 +40,13 @@ public final class BenchCommand extends ScenarioCommand {
         options.officeCount(),
         hosts.size());
     FreightNetwork network = new FreightNetwork(options);
-    if (inputDirectory != null) {
-      checkArgument(
-          LocalCluster.isMissingOrEmpty(inputDirectory),
-          "--write-files must be empty, but %s is not",
-          inputDirectory);
-      network.writeFiles(Files.createDirectories(inputDirectory), hosts);
-      CertificateAuthority.create(inputDirectory.resolve("ca"));
-      Files.write(
-          inputDirectory.resolve("offices.txt"),
-          network.getOffices().stream()
-              .map(
-                  office ->
-                      office.name()
-                          + (office.name().equals(network.getReturningName())
-                              ? " " + proxyListen
-                              : ""))
-              .toList());
+    List<String> proxiedNames = network.getProxiedNames();
+    if (hostOptions.writeInputFiles(
+        network.getOffices(), proxiedNames, directory -> network.writeFiles(directory, hosts))) {
       return 0;
     }
-    try (HostDeployment deployment = new HostDeployment(network, hosts, proxyListen)) {
+    try (HostDeployment deployment =
+        hostOptions.openDeployment(network.getOffices(), proxiedNames, false)) {
       runScenarios(deployment, options, () -> {});
     }
     return 0;

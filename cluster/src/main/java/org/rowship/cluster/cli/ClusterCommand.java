@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       LinkCommand.class,
       KillCommand.class,
       StartCommand.class,
+      AddCommand.class,
       PauseCommand.class,
       ResumeCommand.class,
       DownCommand.class,

@@ -108,6 +108,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
       description =
           "heavy: rows of 280 bytes with three indexes, and a backlog of inserts, deletes and updates of an indexed column."
               + " light: narrower rows, and updates of unindexed columns. narrow: such rows, and updates of a third index. Or heavy with: wide, unique, foreign-key, partitions, audit."
+              + " scoped: heavy with partial depots, and five indexes; with --miss-all, all depots of the first hub are cut off."
               + " realistic: several tables with foreign keys and jsonb, repeated updates and busy rows; use it with --transaction-rows 2. Default: ${DEFAULT-VALUE}.")
   private Workload workload;
 
@@ -159,6 +160,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
     checkArgument(
         workload.supportsScenario(), "--workload %s is only for 'rowship bench native'", workload);
     int backlogRows = Objects.requireNonNullElse(backlogRowCount, missesAll ? 0 : rowCount / 5);
+    boolean isScoped = workload == Workload.SCOPED;
+    checkArgument(
+        !isScoped || missedRowCount == null,
+        "--workload scoped takes --miss-all, not --missed-rows");
     return new ScenarioOptions(
         workload,
         Objects.requireNonNullElse(officeCount, defaultOfficeCount),
@@ -167,8 +172,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
         backlogRows,
         missesAll
             ? Math.max(0, rowCount - ScenarioOptions.MIN_LIVE_ROW_COUNT)
-            : Objects.requireNonNullElse(missedRowCount, backlogRows),
-        missesAll ? 1 : conflictShare,
+            : Objects.requireNonNullElse(missedRowCount, isScoped ? 0 : backlogRows),
+        isScoped ? 0 : missesAll ? 1 : conflictShare,
         transactionRowCount,
         temporary.getDelayMs(),
         bandwidthMbitS,

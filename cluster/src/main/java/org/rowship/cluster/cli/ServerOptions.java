@@ -41,6 +41,10 @@ final class ServerOptions {
       description = "A JVM option for every agent, such as -Xmx1g.")
   private List<String> agentJavaOptions = new ArrayList<>();
 
+  void addAgentJavaOption(String option) {
+    agentJavaOptions.add(option);
+  }
+
   ClusterOptions createOptions(Path configFile, Path schemaFile, @Nullable Path seedFile) {
     return new ClusterOptions(
         configFile,

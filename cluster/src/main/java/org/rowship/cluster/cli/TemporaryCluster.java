@@ -17,6 +17,7 @@ import org.rowship.cluster.bench.NetworkFiles;
 import org.rowship.cluster.bench.ScenarioOptions;
 import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ExitCleanup;
+import org.rowship.platform.config.ForcedThinLinks;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -79,6 +80,11 @@ final class TemporaryCluster {
       }
       cleanup.runNow();
     }
+  }
+
+  /** Makes each agent use the encodings for a thin link, whatever it has measured. */
+  void forceThinLinks() {
+    servers.addAgentJavaOption("-D" + ForcedThinLinks.SETTING_NAME + "=true");
   }
 
   int getDelayMs() {

@@ -19,6 +19,7 @@ public record PostgresServer(
     Credentials credentials,
     ManagedProcess process) {
   static final String SETTINGS_FILE = "cluster.conf";
+  private static final int SHARED_MEMORY_LINE_INDEX = 6;
   private static final int STATUS_LINE_INDEX = 7;
 
   public String getApplicationUrl() {
@@ -52,6 +53,20 @@ public record PostgresServer(
   }
 
   /**
+   * Sends SIGKILL, and removes the server's System V shared memory segment. Only a restart in the
+   * same directory would reuse it, and a host allows 4,096 segments by default.
+   */
+  public void kill() throws IOException {
+    boolean wasStopped = process.getState() == ManagedProcess.State.STOPPED;
+    String keyAndId = wasStopped ? "" : readPidFileLine(SHARED_MEMORY_LINE_INDEX);
+    process.kill();
+    if (!keyAndId.isBlank()) {
+      // A server that is ending can have removed the segment itself.
+      Commands.runCommand("sh", "-c", "set -- $1; ipcrm -m \"$2\"; true", "sh", keyAndId);
+    }
+  }
+
+  /**
    * Runs {@code file} with psql as the application role, and stops at the first error.
    *
    * @param description names the file in an error
@@ -76,11 +91,16 @@ public record PostgresServer(
 
   /** Reads the status that pg_ctl also waits for. */
   private boolean isReady() throws IOException {
+    return readPidFileLine(STATUS_LINE_INDEX).startsWith("ready");
+  }
+
+  /** Returns an empty string if the file or the line does not exist. */
+  private String readPidFileLine(int index) throws IOException {
     try {
       List<String> lines = Files.readAllLines(getPidFile());
-      return lines.size() > STATUS_LINE_INDEX && lines.get(STATUS_LINE_INDEX).startsWith("ready");
+      return index < lines.size() ? lines.get(index) : "";
     } catch (NoSuchFileException e) {
-      return false;
+      return "";
     }
   }
 

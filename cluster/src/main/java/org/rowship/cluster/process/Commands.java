@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.rowship.platform.config.UnreleasedFeature;
 
 /** Builds and runs external commands. */
 public final class Commands {
@@ -54,10 +53,6 @@ public final class Commands {
     String archive = System.getProperty(ARCHIVE_PROPERTY);
     if (archive != null) {
       command.add("-XX:SharedArchiveFile=" + archive);
-    }
-    String features = System.getProperty(UnreleasedFeature.SETTING_NAME);
-    if (features != null) {
-      command.add("-D" + UnreleasedFeature.SETTING_NAME + "=" + features);
     }
     command.addAll(options);
     String classPath =

@@ -97,7 +97,8 @@ public final class LinkProxy implements AutoCloseable {
                 links.computeIfAbsent(
                     name,
                     unused ->
-                        new SimulatedLink(linkLoops.next(), entry, HOST, HOST, allowedPorts)));
+                        new SimulatedLink(
+                            linkLoops.next(), entry, HOST, Set.of(HOST), allowedPorts)));
     applyConditions();
     return new LinkedHashMap<>(Maps.transformValues(links, SimulatedLink::getTraffic));
   }

@@ -8,27 +8,42 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Simulates, in this process, the link between two offices on other hosts. */
+/** Simulates, in this process, the link of an office on another host. */
 public final class RemoteLink implements AutoCloseable {
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final SimulatedLink link;
+  private LinkConditions conditions;
 
   /**
-   * Accepts the child's SOCKS5 connections at {@code listen}, and connects only to {@code parent}.
+   * Accepts the child's SOCKS5 connections at {@code listen}, and connects only to the agents of
+   * {@code hosts}.
    */
-  public RemoteLink(HostAndPort listen, HostAndPort parent) {
+  public RemoteLink(HostAndPort listen, Set<String> hosts, int agentPort, boolean isCut) {
+    conditions = getConditions(isCut);
     link =
         new SimulatedLink(
             loops.next(),
-            new ProxyConfig.Entry(listen.getPort(), 0, null, LinkConditions.HEALTHY, Map.of()),
+            new ProxyConfig.Entry(listen.getPort(), 0, null, conditions, Map.of()),
             listen.getHost(),
-            parent.getHost(),
-            Set.of(parent.getPort()));
+            hosts,
+            Set.of(agentPort));
   }
 
-  public void setConditions(LinkConditions conditions) {
+  public void setSpeed(int delayMs, double bandwidthMbitS) {
+    conditions = conditions.withSpeed(delayMs, bandwidthMbitS);
     link.setConditions(conditions, Map.of());
+  }
+
+  public void setCut(boolean isCut) {
+    conditions = getConditions(isCut).withSpeed(conditions.delayMs(), conditions.bandwidthMbitS());
+    link.setConditions(conditions, Map.of());
+  }
+
+  private static LinkConditions getConditions(boolean isCut) {
+    return isCut
+        ? LinkConditions.HEALTHY.withCut(LinkConditions.Direction.BOTH)
+        : LinkConditions.HEALTHY;
   }
 
   public LinkTraffic getTraffic() {

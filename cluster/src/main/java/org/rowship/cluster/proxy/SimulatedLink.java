@@ -1,5 +1,6 @@
 package org.rowship.cluster.proxy;
 
+import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -35,7 +36,7 @@ final class SimulatedLink {
   private static final int RECEIVE_BUFFER_BYTES = 128 << 10;
 
   private final EventLoop loop;
-  private final String allowedHost;
+  private final Set<String> allowedHosts;
   private final Set<Integer> allowedPorts;
   private final Line upLine = new Line();
   private final Line downLine = new Line();
@@ -45,16 +46,16 @@ final class SimulatedLink {
 
   private record Target(LinkDirection up, LinkDirection down) {}
 
-  /** The clients that dialed during a cut, with their destination ports. */
-  private final Map<Channel, Integer> waitingClients = new LinkedHashMap<>();
+  /** The clients that dialed during a cut, with their destinations. */
+  private final Map<Channel, HostAndPort> waitingClients = new LinkedHashMap<>();
 
   SimulatedLink(
       EventLoop loop,
       ProxyConfig.Entry entry,
       String listenHost,
-      String allowedHost,
+      Set<String> allowedHosts,
       Set<Integer> allowedPorts) {
-    this.allowedHost = allowedHost;
+    this.allowedHosts = allowedHosts;
     this.loop = loop;
     this.allowedPorts = allowedPorts;
     setConditions(entry.conditions(), Map.of());
@@ -120,22 +121,23 @@ final class SimulatedLink {
   private void connectWaitingClients() {
     Map.copyOf(waitingClients)
         .forEach(
-            (client, port) -> {
-              if (!getTarget(port).up().isCut() && !getTarget(port).down().isCut()) {
+            (client, address) -> {
+              Target target = getTarget(address.getPort());
+              if (!target.up().isCut() && !target.down().isCut()) {
                 waitingClients.remove(client);
-                connectClient(client, port);
+                connectClient(client, address, target);
               }
             });
   }
 
-  private void connectClient(Channel client, int port) {
+  private void connectClient(Channel client, HostAndPort address, Target target) {
     ChannelFuture connection =
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             .handler(new ChannelInboundHandlerAdapter())
-            .connect(allowedHost, port);
+            .connect(address.getHost(), address.getPort());
     connection.addListener(
         result -> {
           Channel server = connection.channel();
@@ -146,7 +148,7 @@ final class SimulatedLink {
           }
           sendReply(client, Socks5CommandStatus.SUCCESS);
           client.pipeline().remove(Handshake.class);
-          Pipe.connectChannels(client, server, getTarget(port).up(), getTarget(port).down());
+          Pipe.connectChannels(client, server, target.up(), target.down());
         });
   }
 
@@ -164,9 +166,10 @@ final class SimulatedLink {
       if (message instanceof Socks5InitialRequest request && request.decoderResult().isSuccess()) {
         context.writeAndFlush(new DefaultSocks5InitialResponse(Socks5AuthMethod.NO_AUTH));
       } else if (message instanceof Socks5CommandRequest request
-          && request.dstAddr().equals(allowedHost)
+          && allowedHosts.contains(request.dstAddr())
           && allowedPorts.contains(request.dstPort())) {
-        waitingClients.put(context.channel(), request.dstPort());
+        waitingClients.put(
+            context.channel(), HostAndPort.fromParts(request.dstAddr(), request.dstPort()));
         connectWaitingClients();
       } else {
         ReferenceCountUtil.release(message);

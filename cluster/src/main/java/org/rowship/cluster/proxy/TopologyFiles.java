@@ -1,6 +1,7 @@
 package org.rowship.cluster.proxy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,15 +20,28 @@ import org.rowship.platform.config.NetworkConfig;
 
 /** Reads the current tree and fallbacks from the offices' directories, also of stopped offices. */
 final class TopologyFiles {
-  private final Topology configured;
+  private final Path networkFile;
+  private Topology configured;
 
   TopologyFiles(Path networkFile) throws IOException {
+    this.networkFile = networkFile;
+    configured = readNetworkFile(networkFile);
+  }
+
+  private static Topology readNetworkFile(Path networkFile) throws IOException {
     Topology file = NetworkConfig.read(networkFile).topology();
-    configured =
-        file.withFallbacks(file.fallbacks().addRows(FallbackRules.findDefaultChanges(file)));
+    return file.withFallbacks(file.fallbacks().addRows(FallbackRules.findDefaultChanges(file)));
   }
 
   Topology readTopology(ProxyConfig config) {
+    if (config.links().size() > configured.offices().size()) {
+      // "cluster add" has extended the file.
+      try {
+        configured = readNetworkFile(networkFile);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     List<FallbackRow> rows = new ArrayList<>();
     List<Topology> headTrees = new ArrayList<>();
     for (Office office : configured.offices()) {

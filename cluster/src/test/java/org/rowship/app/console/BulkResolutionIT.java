@@ -86,6 +86,7 @@ class BulkResolutionIT {
     browser.clickElement("#dialog-confirm", "");
 
     browser.waitForText("#conflict-message", "Resolved 1, keeping the loser. Left 1");
+    browser.waitForText("#conflict-rows tr:only-child:has(:checked)", "edited again");
     assertThat(readNotes("selected")).containsExactly("1 later edit", "2 loser");
   }
 

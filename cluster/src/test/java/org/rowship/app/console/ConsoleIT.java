@@ -149,6 +149,7 @@ class ConsoleIT {
     browser.saveScreenshot("phone-orphan");
 
     browser.setValue("#conflict-kind", "unique_violation");
+    browser.waitForText("#conflict-detail", "Constraint: truck_plate_key (plate)");
     browser.clickElement("#keep-loser", "");
     browser.waitForText("#dialog", "deleted public.truck {\"id\": 2}");
     browser.waitForText("#dialog", "deleted public.trip {\"id\": 20}");

@@ -80,7 +80,26 @@ class ConsolePreviewIT {
     Browser browser = openConflict("public.shared");
     keepLoser("public.shared");
     browser.clickElement("#keep-loser", "");
-    browser.waitForText("#dialog-message", "was already resolved");
+    browser.waitForText(
+        "#dialog-message", "the conflict of public.shared {\"id\": 1} was already resolved");
+    browser.clickElement("#dialog-cancel", "");
+    browser.waitForText("#conflict-detail .pill", "resolved");
+    browser.waitUntil("document.activeElement !== document.body");
+
+    browser.setValue("#conflict-state", "resolved");
+    browser.setValue("#conflict-key", "other: 1");
+    browser.waitUntil("sessionStorage.getItem('conflict-key') === 'other: 1'");
+    browser.waitForText("#conflict-list:enabled", "No conflicts match");
+    browser.setValue("#conflict-key", "id: 1");
+    browser.waitForText("#conflict-rows", "public.shared");
+    browser.openUrl(console.getLoginUrl().replaceFirst("#.*", "?reload#conflicts"));
+    browser.waitForText("#conflict-rows", "public.shared");
+    assertThat(
+            browser
+                .evaluate(
+                    "[...document.querySelectorAll('#conflict-key, #conflict-table')].map(e => e.value).join()")
+                .asText())
+        .isEqualTo("id: 1,public.shared");
   }
 
   @Test

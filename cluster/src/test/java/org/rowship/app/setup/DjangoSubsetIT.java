@@ -14,7 +14,7 @@ import org.rowship.cluster.TableDigests;
 import org.rowship.core.subset.Subscription;
 import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
-import org.rowship.platform.config.UnreleasedFeature;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.DjangoProject;
 import org.rowship.testing.TestCluster;
 
@@ -90,10 +90,9 @@ final class DjangoSubsetIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-              "head: {id: 1}\ndepot: {id: 2, parent: head, subscription: [10, A]}",
-              "item: {}",
-              "CREATE TABLE item (id int PRIMARY KEY)")
-          .withUnreleasedFeatures(UnreleasedFeature.SUBSETS);
+          "head: {id: 1}\ndepot: {id: 2, parent: head, subscription: [10, A]}",
+          "item: {}",
+          "CREATE TABLE item (id int PRIMARY KEY)");
 
   @TempDir Path directory;
 
@@ -196,12 +195,10 @@ final class DjangoSubsetIT {
     String[] command =
         ObjectArrays.concat(
             new String[] {"table", "add", "--scope", String.join(",", SCOPE)}, names, String.class);
-    String script =
-        cluster
-            .runCommand(ObjectArrays.concat(command, "--dry-run"))
-            .assertFailure("obstacles: %s, with a fix: %1$s".formatted(2 * names.length))
-            .stdout();
-    cluster.applyMigration(script).assertSuccess();
+    CommandResult dryRun = cluster.runCommand(ObjectArrays.concat(command, "--dry-run"));
+    assertThat(dryRun.assertSuccess().stderr())
+        .contains("obstacles: %s, with a fix: %1$s".formatted(2 * names.length));
+    cluster.applyMigration(dryRun.stdout()).assertSuccess();
     cluster.runCommand(command).assertSuccess();
     cluster.waitUntilConverged();
   }

@@ -168,6 +168,35 @@ final class RestoredKeysIT {
     }
   }
 
+  /** Each inserted key is above the clock, in the range of next_key() or of the sequences. */
+  @Test
+  void countersThatFollowANaturalKeyGiveNewKeysAfterEachRestore() throws Exception {
+    try (TestCluster office =
+        new TestCluster(
+                "head: {id: 1}",
+                "scan: {}\nlabel: {}",
+                "CREATE TABLE scan (id bigint PRIMARY KEY); CREATE TABLE label (id bigserial PRIMARY KEY)")
+            .start()) {
+      office.execute(
+          "head",
+          "INSERT INTO scan VALUES (3000000000000000); INSERT INTO label VALUES (4400000000000000)");
+      office.waitUntilConverged();
+      Path backup = office.copyDisk("head");
+      List<String> keys = new ArrayList<>();
+      for (int restoreIndex = 0; restoreIndex < 2; restoreIndex++) {
+        office.restoreDisk("head", backup);
+        office.start("head", BOTH);
+        office.waitUntilValue("head", "SELECT rowship.next_key() > max(id) FROM scan", "t");
+        office.waitUntilValue("head", "SELECT nextval('label_id_seq') > max(id) FROM label", "t");
+        keys.addAll(
+            office.queryStrings(
+                "head",
+                "SELECT unnest(ARRAY[rowship.next_key(), nextval('label_id_seq')]) FROM generate_series(1, 100)"));
+      }
+      assertThat(keys).hasSize(400).doesNotHaveDuplicates();
+    }
+  }
+
   @Test
   void countersAheadOfTheClockGiveNewKeysAfterEachRestore() throws Exception {
     try (TestCluster office =

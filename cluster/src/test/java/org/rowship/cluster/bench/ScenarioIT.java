@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.LocalOffice;
 import org.rowship.cluster.PortRange;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
@@ -51,17 +52,16 @@ class ScenarioIT {
     assertThat(result.at("/wire/up_bytes_per_row").asDouble()).isPositive();
 
     LocalCluster cluster = LocalCluster.open(directory);
-    Deployment deployment = new LocalDeployment(cluster);
+    List<BenchOffice> offices = new LocalDeployment(cluster).getOffices();
     Totals saved = Json.MAPPER.treeToValue(result.get("saved_totals"), Totals.class);
     // Ten shipments, and the parcel that the demo merges.
     int conflictCount = 11;
-    assertThat(ResultChecker.findProblems(deployment, Workload.HEAVY, saved, conflictCount))
-        .isEmpty();
-    assertThat(ResultChecker.findProblems(deployment, Workload.HEAVY, saved, conflictCount + 1))
+    assertThat(ResultChecker.findProblems(offices, Workload.HEAVY, saved, conflictCount)).isEmpty();
+    assertThat(ResultChecker.findProblems(offices, Workload.HEAVY, saved, conflictCount + 1))
         .contains("head has 11 conflicts, expected 12");
     assertThat(
             ResultChecker.findProblems(
-                deployment, Workload.HEAVY, saved.add(new Totals(0, 1, 0, 0)), conflictCount))
+                offices, Workload.HEAVY, saved.add(new Totals(0, 1, 0, 0)), conflictCount))
         .hasSize(5)
         .allMatch(problem -> problem.contains("but the saved edits give"));
     try (Connection connection = cluster.getOffice("hub-2").connectAsAdmin()) {
@@ -69,7 +69,7 @@ class ScenarioIT {
           connection,
           "SET session_replication_role = replica; UPDATE shipment SET note = 'x' WHERE id = (SELECT min(id) FROM shipment)");
     }
-    assertThat(ResultChecker.findProblems(deployment, Workload.HEAVY, saved, conflictCount))
+    assertThat(ResultChecker.findProblems(offices, Workload.HEAVY, saved, conflictCount))
         .containsExactly("hub-2 differs from head in table shipment");
   }
 
@@ -93,6 +93,30 @@ class ScenarioIT {
       assertThat(Sql.queryLong(connection, "SELECT sum(transaction_count) FROM depot_summary"))
           .isEqualTo(500 + 50);
     }
+  }
+
+  @Test
+  void scopedWorkloadChecksEachDepotAgainstItsOwnRows() throws Exception {
+    String[] arguments =
+        buildArguments("bench", 6, "--workload=scoped", "--backlog-rows=500", "--keep", "--json");
+    JsonNode result = CommandResult.runRowship(arguments).assertSuccess().parseJson();
+    Totals saved = Json.MAPPER.treeToValue(result.get("saved_totals"), Totals.class);
+
+    LocalCluster cluster = LocalCluster.open(directory);
+    // Anti-entropy would repair the row.
+    cluster.getOffice("depot-2").kill(ProcessKind.AGENT);
+    try (Connection connection = cluster.getOffice("depot-2").connectAsAdmin()) {
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM shipment"))
+          .isBetween(1L, saved.shipmentCount() - 1);
+      Sql.execute(
+          connection,
+          "SET session_replication_role = replica; DELETE FROM shipment WHERE id = (SELECT min(id) FROM shipment)");
+    }
+    assertThat(
+            ResultChecker.findProblems(
+                new LocalDeployment(cluster).getOffices(), Workload.SCOPED, saved, 0))
+        .contains("depot-2 differs from head in table shipment")
+        .allMatch(problem -> problem.contains("depot-2") || problem.contains("hub-2"));
   }
 
   @Test

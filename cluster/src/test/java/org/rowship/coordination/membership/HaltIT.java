@@ -119,6 +119,44 @@ class HaltIT {
   }
 
   @Test
+  void takesItsCopyFromTheParentIfTheHaltingChildHasMoved() throws Exception {
+    try (TestCluster chain =
+        new TestCluster(
+                "head: {id: 1}\nhub: {id: 2, parent: head}\ndepot: {id: 3, parent: hub}",
+                "item: {}",
+                "CREATE TABLE item (id int PRIMARY KEY, name text)")
+            .start()) {
+      chain.waitUntilConverged();
+      String definition = pinOrigin(chain, "hub");
+      Path snapshot = chain.copyDisk("hub");
+      chain.kill("head", ProcessKind.AGENT);
+      chain.start("hub", ProcessKind.BOTH);
+      chain.execute("hub", "INSERT INTO item VALUES (1, 'first')");
+      chain.waitUntilValue("depot", "SELECT count(*) FROM item", 1);
+      long counter = chain.queryLong("depot", "SELECT _origin_counter FROM item");
+
+      rollBackDatabase(chain, "hub", snapshot, counter);
+      chain.execute("hub", "INSERT INTO item VALUES (2, 'second')");
+      chain.executeAsAdmin("hub", definition);
+      chain.start("hub", ProcessKind.AGENT);
+      chain.waitUntilValue("hub", "SELECT max(kind) FROM rowship.halt", "ROLLBACK");
+      chain.start("head", ProcessKind.AGENT);
+      chain.runCommand("office", "move", "depot", "--parent", "head").assertSuccess();
+      chain.waitUntilValue("head", "SELECT count(*) FROM item", 1);
+
+      chain.kill("hub", ProcessKind.BOTH);
+      chain.start("hub", ProcessKind.DATABASE);
+      chain.runCommand("office", "recover", "--office", "hub").assertSuccess();
+      chain.start("hub", ProcessKind.AGENT);
+      chain.waitUntilValue("hub", "SELECT has_rows FROM rowship.local_state", "t");
+      chain.runCommand("office", "adopt", "--office", "hub").assertSuccess();
+      chain.waitUntilValue(
+          "depot", "SELECT string_agg(name, ' ' ORDER BY id) FROM item", "first second");
+      chain.waitUntilConverged();
+    }
+  }
+
+  @Test
   void resumesAfterACloneHasStoppedAndKeepsEditsOfBoth() throws Exception {
     cluster.execute(DEPOT, "UPDATE item SET name = 'shared' WHERE id = 300");
     cluster.waitUntilConverged();

@@ -14,7 +14,10 @@ import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
-/** A retired office hands over all that only it has, once. Each test retires one more office. */
+/**
+ * A retired office hands over all that only it has, once. Each test retires one more office. The
+ * links send column deltas.
+ */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HandoverIT {
   private static final String HUB = "hub";
@@ -31,7 +34,8 @@ class HandoverIT {
               """,
               "item: {}",
               "CREATE TABLE item (id bigint PRIMARY KEY, name text)")
-          .withSeed("INSERT INTO item VALUES (1, 'seed'), (2, 'seed')");
+          .withSeed("INSERT INTO item VALUES (1, 'seed'), (2, 'seed')")
+          .withForcedThinLinks();
 
   @Test
   @Order(1)

@@ -3,6 +3,8 @@ package org.rowship.coordination.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
@@ -76,9 +78,23 @@ class HubRollbackIT {
           .as(office)
           .containsExactlyInAnyOrder(
               "sibling 1", "shared 1", "first 10", "second 19", "depot 1", "region 1");
-      assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.conflict")).isZero();
+      // Both versions of the ten reused IDs are listed once. Only the replaced one stays open.
+      cluster.waitUntilValue(
+          office,
+          "SELECT string_agg(concat_ws(' ', row_key ->> 'id', losing_row ->> 'name', state), ', ' ORDER BY row_key -> 'id') FROM rowship.conflict",
+          String.join(
+              ", ",
+              formatConflicts(100, 109, "first resolved"),
+              "200 second open",
+              formatConflicts(201, 209, "second resolved")));
       assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.adopted_row")).isZero();
     }
+  }
+
+  private static String formatConflicts(int firstId, int lastId, String suffix) {
+    return IntStream.rangeClosed(firstId, lastId)
+        .mapToObj(id -> id + " " + suffix)
+        .collect(Collectors.joining(", "));
   }
 
   private static void waitUntilRowCount(String office, String name, int expectedCount) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.storage.log.VersionVectorStore;
 import org.rowship.testing.ClosedIncarnations;
+import org.rowship.testing.Comparisons;
 import org.rowship.testing.TestCluster;
 
 /**
@@ -34,6 +35,7 @@ class ManyIncarnationsIT {
     waitUntilMarksAreStored();
     // The first comparison of an incarnation sends whole version vectors. A reconnection needs
     // none.
+    Comparisons.runAntiEntropy(cluster);
     for (String office : cluster.getOfficeNames()) {
       cluster.waitUntilValue(
           office,

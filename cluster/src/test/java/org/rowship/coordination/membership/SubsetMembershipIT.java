@@ -13,7 +13,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
@@ -36,8 +35,7 @@ class SubsetMembershipIT {
               """,
               "shipment: {scope: [site]}",
               SCHEMA)
-          .withSeed("INSERT INTO shipment VALUES (1, 10), (2, 10), (3, 20), (4, 30)")
-          .withUnreleasedFeatures(UnreleasedFeature.SUBSETS);
+          .withSeed("INSERT INTO shipment VALUES (1, 10), (2, 10), (3, 20), (4, 30)");
 
   @Test
   @Order(1)

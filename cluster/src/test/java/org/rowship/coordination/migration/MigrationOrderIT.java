@@ -153,12 +153,15 @@ final class MigrationOrderIT {
     cluster.runCommand("wait").assertSuccess();
     cluster.executeAsAdmin(
         "hub-1", "ALTER TABLE rowship.migration ADD CONSTRAINT refusal CHECK (false) NOT VALID");
-    int logLength = cluster.readAgentLog("hub-1").length();
-    cluster.applyMigration("ALTER TABLE gate ADD recovered text DEFAULT 'é'").assertSuccess();
-    Waits.waitUntilAsserted(
-        () ->
-            assertThat(cluster.readAgentLog("hub-1").substring(logLength))
-                .contains("this office does not know"));
+    String loggedRows =
+        "SELECT coalesce(max(row_total), 0) FROM rowship.segment WHERE lane = "
+            + cluster.getOffice("head").getId();
+    try (var admin = cluster.connectAsAdmin("hub-1")) {
+      long earlierCount = Sql.queryLong(admin, loggedRows);
+      cluster.applyMigration("ALTER TABLE gate ADD recovered text DEFAULT 'é'").assertSuccess();
+      Waits.waitUntilAsserted(
+          () -> assertThat(Sql.queryLong(admin, loggedRows)).isGreaterThan(earlierCount));
+    }
     cluster.kill("head", ProcessKind.AGENT);
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.executeAsAdmin("hub-1", "ALTER TABLE rowship.migration DROP CONSTRAINT refusal");

@@ -220,10 +220,26 @@ final class MigrationRecipesIT {
     writeDjangoMigration(
         7,
         "CreateModel('Crane', [('id', BigAutoField(primary_key=True)), ('dock', ForeignKey('yard.Dock', CASCADE))])");
+    writeFile(
+        "yard/migrations/0008.py",
+        """
+    from django.contrib.postgres.operations import *
+    from django.db.migrations import *
+    from django.db.models import *
+    class Migration(Migration):
+        atomic = False
+        dependencies = [('yard', '0007')]
+        operations = [AddIndexConcurrently('Dock', Index(fields=[name], name=name)) for name in ('zone', 'label')]
+        operations += [RemoveIndexConcurrently('Dock', 'zone')]
+    """);
     django.runCommand("head", "migrate").assertFailure("run Django's rowship_migrate");
     django.runCommand("head", "rowship_migrate").assertSuccess();
     cluster.waitUntilConverged();
     assertThat(cluster.queryLong("depot", "SELECT count(*) FROM yard_crane")).isZero();
+    assertThat(
+            cluster.queryStrings(
+                "depot", "SELECT indexname FROM pg_indexes WHERE indexname IN ('zone', 'label')"))
+        .containsExactly("label");
   }
 
   private static void replicateHistory(String historyTable, String table) throws Exception {

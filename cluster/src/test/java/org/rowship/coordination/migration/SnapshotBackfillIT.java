@@ -10,10 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.log.VersionVectorStore;
-import org.rowship.storage.store.VisibleVersionVector;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -55,7 +52,7 @@ final class SnapshotBackfillIT {
     applyMigration("ALTER TABLE parcel ALTER zone SET NOT NULL");
     applyMigration("CREATE INDEX ON parcel (zone)");
     cluster.execute("head", "INSERT INTO parcel (id, kg, zone) VALUES (101, 0, 'west')");
-    raiseLogStart("head");
+    LogStarts.raiseLogStart(cluster, "head");
     cluster.start("hub-1", ProcessKind.AGENT);
     assertConverges();
     for (String office : cluster.getOfficeNames()) {
@@ -72,7 +69,7 @@ final class SnapshotBackfillIT {
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute("head", "UPDATE parcel SET kg = 1, note = 'pause'");
     applyMigration("ALTER TABLE parcel ADD CHECK (kg > 0)");
-    raiseLogStart("head");
+    LogStarts.raiseLogStart(cluster, "head");
     String selectVersion = "SELECT count(*) FROM rowship.catalog_change";
     try (Connection pause = cluster.connect("hub-1")) {
       Sql.execute(pause, "SELECT pg_advisory_lock(1)");
@@ -95,7 +92,7 @@ final class SnapshotBackfillIT {
   void snapshotFromAChildDoesNotEndTheWaitForEarlierChanges() throws Exception {
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute("depot-1", "INSERT INTO parcel (id, kg, zone) VALUES (102, 1, 'east')");
-    raiseLogStart("depot-1");
+    LogStarts.raiseLogStart(cluster, "depot-1");
     cluster.execute("head", "SET rowship.force_edit = on; UPDATE gate SET id = id");
     // A transaction of this size is not applied together with the next one.
     cluster.execute(
@@ -134,7 +131,7 @@ final class SnapshotBackfillIT {
         "ALTER TABLE parcel ALTER dock SET NOT NULL, ADD UNIQUE NULLS NOT DISTINCT (dock), ADD FOREIGN KEY (kg) REFERENCES gate");
     applyMigration(
         "ALTER TABLE parcel RENAME kg TO weight; ALTER TABLE parcel DROP zone, ALTER dock TYPE bigint, ADD code text DEFAULT 'a'");
-    raiseLogStart("head");
+    LogStarts.raiseLogStart(cluster, "head");
     cluster.start("hub-1", ProcessKind.AGENT);
     assertConverges();
     String constraints =
@@ -151,26 +148,13 @@ final class SnapshotBackfillIT {
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute("head", "UPDATE parcel SET code = id");
     applyMigration("CREATE UNIQUE INDEX ON parcel (code)");
-    raiseLogStart("head");
+    LogStarts.raiseLogStart(cluster, "head");
     cluster.start("hub-1", ProcessKind.AGENT);
     assertConverges();
   }
 
   private static void applyMigration(String script) throws Exception {
     cluster.applyMigration(script, "--allow-constraints", "--assume-current").assertSuccess();
-  }
-
-  /** Has the effect of a retention pass that deletes the whole log. */
-  private static void raiseLogStart(String office) throws Exception {
-    try (Connection connection = cluster.connectAsAdmin(office)) {
-      VersionVector saved = VisibleVersionVector.readVersionVector(connection);
-      Waits.waitUntilAsserted(
-          () ->
-              assertThat(VersionVectorStore.APPLIED.read(connection).containsAll(saved)).isTrue());
-      cluster.kill(office, ProcessKind.AGENT);
-      VersionVectorStore.LOG_START.append(connection, saved);
-    }
-    cluster.start(office, ProcessKind.AGENT);
   }
 
   private static void assertConverges() throws Exception {

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.testing.TestCluster;
 
 /** The old head office's last changes survive only at an office with a subscription. */
@@ -18,7 +17,6 @@ class PartialSurvivorIT {
                 "head: {id: 1}\nhub: {id: 2, parent: head}\ndepot: {id: 3, parent: hub, subscription: [10]}",
                 "parcel: {scope: [site]}",
                 "CREATE TABLE parcel (id int, site int, PRIMARY KEY (id, site))")
-            .withUnreleasedFeatures(UnreleasedFeature.SUBSETS)
             .start()) {
       Path hubDisk = cluster.copyDisk("hub");
       cluster.start("hub", ProcessKind.BOTH);

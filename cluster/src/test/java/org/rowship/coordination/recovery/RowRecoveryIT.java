@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -26,8 +25,7 @@ class RowRecoveryIT {
               CREATE TABLE shipment (id int, site int, stage int NOT NULL DEFAULT 0, PRIMARY KEY (id, site));
               """)
           .withSeed(
-              "INSERT INTO customer VALUES (1, 'first'); INSERT INTO shipment VALUES (1, 10), (2, 10), (3, 10), (4, 30)")
-          .withUnreleasedFeatures(UnreleasedFeature.SUBSETS);
+              "INSERT INTO customer VALUES (1, 'first'); INSERT INTO shipment VALUES (1, 10), (2, 10), (3, 10), (4, 30)");
 
   @Test
   void editsThatSurviveOnlyAtTheDepotReachTheFullOffices() throws Exception {

@@ -15,11 +15,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Parallel;
 import org.rowship.cluster.proxy.LinkConditions.Direction;
 import org.rowship.coordination.token.CounterClients.Increment;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.TaskGroup;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -125,32 +128,54 @@ class FailoverIT {
     assertThat(cluster.queryString("hub-2", query.formatted("head"))).isEqualTo("f");
   }
 
-  @Test
-  void emptyHubGetsItsRowsFromAFallbackWhileTheHeadOfficeIsKilled() throws Exception {
-    clients.getLock("hub-2").lock();
+  /** The roots of hub-1's fallbacks rank after it, and its depot uses a fallback too. */
+  @ParameterizedTest
+  @ValueSource(strings = {"hub-1", "hub-2"})
+  void emptyHubGetsItsRowsFromAFallbackWhileTheHeadOfficeIsKilled(String hub) throws Exception {
+    clients.getLock(hub).lock();
     try {
       cluster.runCommand("wait").assertSuccess();
-      cluster.deleteDisk("hub-2");
+      cluster.deleteDisk(hub);
       cluster.kill("head", ProcessKind.AGENT);
-      cluster.start("hub-2", ProcessKind.BOTH);
+      cluster.start(hub, ProcessKind.BOTH);
     } finally {
-      clients.getLock("hub-2").unlock();
+      clients.getLock(hub).unlock();
     }
-    cluster.waitUntilFirstCopyCleanedUp("hub-2");
-    exchangeEdits("depot-2", "hub-2");
+    cluster.waitUntilFirstCopyCleanedUp(hub);
+    exchangeEdits("depot-2", hub);
   }
 
   @Test
   void depotLeavesAHubWhoseDatabaseIsPaused() throws Exception {
-    int logLength = cluster.readAgentLog("hub-1").length();
-    cluster.pause("hub-1", ProcessKind.DATABASE);
-    exchangeEdits("depot-1", "depot-2");
-    // The depot has closed the link, which the hub's agent would do only after a minute.
-    Waits.waitUntilAsserted(
-        () ->
-            assertThat(cluster.readAgentLog("hub-1").substring(logLength))
-                .containsPattern("depot-1 uses hub-. as its uplink"));
+    assertDepotLeavesHub(() -> cluster.pause("hub-1", ProcessKind.DATABASE));
     exchangeTokens("depot-1", "depot-2");
+  }
+
+  @Test
+  void depotLeavesAHubWhoseLogWritesHang() throws Exception {
+    try (Connection connection = cluster.getOffice("hub-1").connectAsAdmin()) {
+      assertDepotLeavesHub(
+          () -> Sql.execute(connection, "BEGIN; LOCK rowship.segment IN SHARE MODE"));
+    }
+  }
+
+  /** The agent's sessions start as usual, and fail at their first write of the log. */
+  @Test
+  void depotLeavesAHubWhoseDiskIsFull() throws Exception {
+    cluster.executeAsAdmin(
+        "hub-1",
+        """
+        CREATE FUNCTION refuse_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE disk_full; END $$;
+        CREATE TRIGGER refuse_write BEFORE INSERT ON rowship.segment EXECUTE FUNCTION refuse_write();
+        ALTER TABLE rowship.segment ENABLE ALWAYS TRIGGER refuse_write;
+        """);
+    try {
+      exchangeEdits("depot-1", "depot-2");
+    } finally {
+      cluster.executeAsAdmin("hub-1", "DROP FUNCTION refuse_write CASCADE");
+      // A new agent does not remember the failures, so the depot can return at once.
+      cluster.kill("hub-1", ProcessKind.AGENT);
+    }
   }
 
   @Test
@@ -190,6 +215,17 @@ class FailoverIT {
     } finally {
       clients.getLock("hub-1").unlock();
     }
+  }
+
+  private static void assertDepotLeavesHub(TaskGroup.Task fault) throws Exception {
+    int logLength = cluster.readAgentLog("hub-1").length();
+    fault.run();
+    exchangeEdits("depot-1", "depot-2");
+    // The depot has closed the link, which the hub's agent would do only after a minute.
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.readAgentLog("hub-1").substring(logLength))
+                .containsPattern("depot-1 uses hub-. as its uplink"));
   }
 
   /** Each office in turn edits the same row, and waits until the others have that edit. */

@@ -2,6 +2,8 @@ package org.rowship.coordination.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -49,6 +52,36 @@ class BusyUpgradeIT {
 
       agentStart.get();
       cluster.runCommand("wait", "--timeout", "2m").assertSuccess();
+    }
+  }
+
+  @Test
+  void commandWaitsWhileALockDelaysTheAgentsUpgrade() throws Exception {
+    try (TestCluster cluster =
+        new TestCluster("head: {id: 1}", "item: {}", SCHEMA)
+            .startReleased(ReleasedVersion.FORMAT_2)) {
+      Path output = cluster.getDirectory().resolve("_upgrade.log");
+      Process command;
+      try (Connection reader = cluster.connect("head")) {
+        Sql.execute(reader, "BEGIN; LOCK item IN ACCESS SHARE MODE");
+        cluster.kill("head", ProcessKind.AGENT);
+        cluster.start("head", ProcessKind.AGENT);
+        Waits.waitUntilAsserted(
+            () -> assertThat(cluster.readAgentLog("head")).contains("waits for the locks"));
+        command =
+            CommandResult.createRowshipBuilder("upgrade", "--directory=" + cluster.getDirectory())
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        // Beside an agent that does not upgrade, the command ends after five attempts.
+        Waits.waitUntilAsserted(
+            () ->
+                assertThat(Files.readAllLines(output))
+                    .filteredOn(line -> line.startsWith("waiting for the upgrade"))
+                    .hasSizeGreaterThan(5));
+      }
+
+      assertThat(command.waitFor()).as(Files.readString(output)).isZero();
     }
   }
 

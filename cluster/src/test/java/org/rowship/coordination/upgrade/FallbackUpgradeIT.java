@@ -17,8 +17,12 @@ class FallbackUpgradeIT {
     try (TestCluster cluster =
         new TestCluster(
                 "head: {id: 1}\nhub-1: {id: 2, parent: head}\nhub-2: {id: 3, parent: head}",
-                "item: {}",
-                "CREATE TABLE item (id int PRIMARY KEY)")
+                "item: {}\nscan: {}",
+                """
+                CREATE TABLE item (id int PRIMARY KEY);
+                CREATE TABLE scan (id int PRIMARY KEY) PARTITION BY LIST (id);
+                CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1);
+                """)
             .startReleased(ReleasedVersion.FORMAT_3)) {
       for (String office : List.of("head", "hub-1")) {
         cluster.upgradeOffice(office);
@@ -32,6 +36,9 @@ class FallbackUpgradeIT {
           .runCommand("office", "fallback", "hub-1", "--to", ",")
           .assertFailure("--to names no office");
       assertThat(cluster.queryLong("head", COUNT_ROWS)).isZero();
+      cluster
+          .runCommand("partition", "expire", "scan_1")
+          .assertFailure("hub-2 may run a release before 0.4.0");
 
       cluster.upgradeOffice("hub-2");
       for (String hub : List.of("hub-1", "hub-2")) {

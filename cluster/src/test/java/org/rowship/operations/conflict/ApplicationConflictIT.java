@@ -63,6 +63,13 @@ class ApplicationConflictIT {
         """
             .formatted(table));
 
+    // With UNIQUE (id), the eviction of one new row is the open conflict.
+    String divergedState = table.equals("indexed") ? "superseded" : "open";
+    assertEverywhere(
+        cluster,
+        "SELECT string_agg(DISTINCT row_key ->> 'id', ' ') FROM rowship.conflict WHERE table_name = '%s' AND state = 'open' AND row_key -> 'id' <> '3'"
+            .formatted(table),
+        "1 2 4 5");
     assertEverywhere(
         cluster,
         """
@@ -70,8 +77,8 @@ class ApplicationConflictIT {
         FROM rowship.conflict WHERE table_name = '%s' AND row_key -> 'site' = '1' ORDER BY 1
         """
             .formatted(table),
-        "1 open 2 3",
-        "2 open 12 3",
+        "1 " + divergedState + " 2 3",
+        "2 " + divergedState + " 12 3",
         "3 resolved 13 13",
         "4 open 14 -",
         "5 open - 3",

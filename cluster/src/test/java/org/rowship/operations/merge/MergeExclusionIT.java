@@ -2,7 +2,6 @@ package org.rowship.operations.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
-import static org.rowship.testing.Waits.waitUntilAsserted;
 
 import java.sql.Connection;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.operations.conflict.ConcurrentEdits;
 import org.rowship.operations.conflict.ConflictRetention;
 import org.rowship.platform.database.Sql;
@@ -72,8 +72,9 @@ class MergeExclusionIT {
   void leavesTheLateChangeOfARetiredOfficeOpen() throws Exception {
     cluster.cutLink("depot");
     cluster.runCommand("office", "retire", "depot").assertSuccess();
-    // Until the agent closes the old link, a change on it is not late.
-    waitUntilAsserted(() -> assertThat(cluster.readAgentLog("head")).contains("depot is retired"));
+    // A change is late only on a link that the agent has opened after reading the retirement.
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.start("head", ProcessKind.AGENT);
     cluster.execute("depot", "UPDATE item SET stage = 9 WHERE id = 2");
     cluster.healLink("depot");
     String selectState =

@@ -6,6 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,12 @@ class FallbackStatusIT {
   @Order(1)
   void doctorNamesABlockedFallbackWhileAllLinksWork() throws Exception {
     waitUntilMetric("rowship_fallback_ready{office=\"depot-1\",peer=\"hub-2\"} 1");
+
+    // The omitted metric exists only after a comparison has finished.
+    Pattern.compile("rowship_(?!anti_entropy_differences)\\w+")
+        .matcher(Files.readString(Path.of("docs/alerts.yml")))
+        .results()
+        .forEach(name -> waitUntilMetric("# TYPE " + name.group() + " "));
 
     runCommand("cluster link cut depot-1 --peer hub-2").assertSuccess();
 

@@ -31,6 +31,7 @@ class OperationsIT {
   void reportsOutageAndWaitsForItsBacklog() throws Exception {
     cluster.runCommand("wait").assertSuccess();
     cluster.runCommand("status", "--office", "depot-1").assertSuccess();
+    assertThat(cluster.runCommand("status", "--all").stdout()).contains("depot-1");
     cluster.cutLink("depot-1");
     cluster.execute("head", "INSERT INTO item SELECT generate_series(1, 100)");
     cluster.execute("depot-1", "INSERT INTO item SELECT generate_series(101, 20000)");

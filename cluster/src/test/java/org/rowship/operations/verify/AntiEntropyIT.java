@@ -15,12 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.AntiEntropyFindings;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.core.topology.Office;
-import org.rowship.core.version.VersionVector;
-import org.rowship.operations.convergence.Convergence;
-import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.store.ComparisonRequests;
+import org.rowship.testing.Comparisons;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -44,20 +40,9 @@ class AntiEntropyIT {
       """)
           .withExpectedDamage();
 
-  /** Completes each office's comparisons, outside the time budget. */
-  static void compareCopies(TestCluster network) throws Exception {
-    for (String office : network.getOfficeNames()) {
-      try (Connection connection = network.connectAsAdmin(office)) {
-        ComparisonRequests.recordRepair(connection, Office.NONE, 0, VersionVector.EMPTY);
-      }
-    }
-    Convergence.awaitConvergence(
-        OfficeDirectory.open(network.getOffice("head").getDirectory()), TestCluster.TIMEOUT);
-  }
-
   @BeforeEach
   void resetRepairCounts() throws Exception {
-    compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     for (String office : cluster.getOfficeNames()) {
       cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET repaired_row_count = 0");
     }
@@ -92,6 +77,9 @@ class AntiEntropyIT {
     cluster.kill("head", ProcessKind.BOTH);
     cluster.start("head", ProcessKind.BOTH);
     Waits.waitUntilAsserted(() -> assertThat(getRepairCounts().get(1)).isPositive());
+    // The hub's remaining repairs must precede the end of the wait, which expedites the depot's.
+    cluster.executeAsAdmin(
+        "head", "INSERT INTO rowship.comparison_request (peer_id, is_urgent) VALUES (2, true)");
     cluster.runCommand("wait").assertSuccess();
     Waits.waitUntilAsserted(cluster::assertCopiesEqual);
     assertThat(
@@ -152,7 +140,7 @@ class AntiEntropyIT {
     executeWithoutCapture(
         "depot-1",
         "UPDATE public.item SET name = 'uncaptured' WHERE id = 5; INSERT INTO public.item (id, name) VALUES (30000, 'uncaptured')");
-    compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     Waits.waitUntilAsserted(
         () -> {
           JsonNode status = cluster.runCommand("status", "--json").parseJson();
@@ -163,7 +151,7 @@ class AntiEntropyIT {
         });
     assertThat(getRepairCounts()).containsOnly(0L);
     cluster.runCommand("verify", "--repair").assertSuccess();
-    compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     assertThat(AntiEntropyFindings.listFindings(cluster.getCluster())).isEmpty();
   }
 
@@ -197,7 +185,7 @@ class AntiEntropyIT {
         "depot-1",
         redefinition
             + "lower(name); ALTER TABLE public.rate ADD CONSTRAINT other_name FOREIGN KEY (item_id) REFERENCES public.item NOT VALID");
-    compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     cluster.runCommand("verify").assertSuccess();
   }
 
@@ -212,7 +200,7 @@ class AntiEntropyIT {
             .toList();
     try {
       for (int round = 0; round < 4; round++) {
-        compareCopies(cluster);
+        Comparisons.runAntiEntropy(cluster);
         assertThat(AntiEntropyFindings.listFindings(cluster.getCluster())).isEmpty();
       }
     } finally {

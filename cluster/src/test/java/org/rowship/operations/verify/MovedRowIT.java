@@ -17,6 +17,7 @@ import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.replication.snapshot.SnapshotFixtures;
+import org.rowship.testing.Comparisons;
 import org.rowship.testing.TestCluster;
 
 /** A row whose key was changed behind the triggers stays local while its old key is edited. */
@@ -35,7 +36,7 @@ class MovedRowIT {
   @BeforeEach
   void editRows() throws Exception {
     cluster.execute("head", "UPDATE item SET name = gen_random_uuid()");
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
   }
 
   @Test
@@ -46,10 +47,10 @@ class MovedRowIT {
     cluster.start(DEPOT, ProcessKind.AGENT);
     cluster.waitUntilValue(DEPOT, "SELECT name FROM item WHERE id = 1", "later");
 
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
 
     assertRowIsLocalAndRemoveIt();
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     assertThat(cluster.queryLong(DEPOT, "SELECT count(*) FROM rowship.absent_base")).isZero();
   }
 

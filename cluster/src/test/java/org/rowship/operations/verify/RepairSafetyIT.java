@@ -18,6 +18,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.testing.CommandResult;
+import org.rowship.testing.Comparisons;
 import org.rowship.testing.TestCluster;
 
 /** A repair or a snapshot transfer copies no damage and no incomplete view of a table. */
@@ -35,7 +36,7 @@ class RepairSafetyIT {
   @BeforeEach
   void completeComparisons() throws Exception {
     cluster.execute("head", "INSERT INTO item VALUES (0, 'inserted') ON CONFLICT DO NOTHING");
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
   }
 
   /** The old and the new key are in different ranges of anti-entropy. */
@@ -46,7 +47,7 @@ class RepairSafetyIT {
         "depot-1",
         WITHOUT_CAPTURE + "UPDATE public.item SET id = 9999, name = 'damaged' WHERE id = " + id);
 
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     assertThat(
             cluster.runCommand("verify", "--repair").assertFailure("Differing rows: 2.").stdout())
         .contains("key seems to have been changed", "--source");
@@ -76,14 +77,14 @@ class RepairSafetyIT {
         "depot-1", WITHOUT_CAPTURE + "UPDATE public.item SET id = 9999 WHERE id = " + id);
     cluster.execute(office, edit);
 
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     assertThat(cluster.runCommand("verify", "--repair").assertFailure("Differing rows:").stdout())
         .contains("key seems to have been changed", "--source");
 
     assertThat(cluster.queryLong("hub-1", "SELECT max(id) FROM item")).isEqualTo(2999);
     cluster.runCommand("verify", "--repair", "--source", "head").assertSuccess();
     assertThat(cluster.queryLong("depot-1", "SELECT max(id) FROM item")).isEqualTo(2999);
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM rowship.absent_base")).isZero();
     cluster.execute("head", "INSERT INTO item VALUES (%d) ON CONFLICT DO NOTHING".formatted(id));
     cluster.waitUntilConverged();
@@ -103,7 +104,7 @@ class RepairSafetyIT {
             + "UPDATE public.item SET id = -1 WHERE id = 0; UPDATE public.item SET id = 0 WHERE id = %1$d; UPDATE public.item SET id = %1$d WHERE id = -1"
                 .formatted(id));
 
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     assertThat(
             cluster.runCommand("verify", "--repair").assertFailure("Differing rows: 2.").stdout())
         .contains("key seems to have been changed", "--source");
@@ -136,7 +137,7 @@ class RepairSafetyIT {
         "depot-1",
         WITHOUT_CAPTURE
             + "UPDATE public.item SET id = -1 WHERE id = -5; UPDATE public.item SET id = -5 WHERE id = 2502; UPDATE public.item SET id = 2502 WHERE id = -1");
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     assertThat(
             cluster.runCommand("verify", "--repair").assertFailure("Differing rows: 2.").stdout())
         .contains("key seems to have been changed", "--source");
@@ -168,7 +169,7 @@ class RepairSafetyIT {
       }
       pair.start("depot", ProcessKind.AGENT);
 
-      AntiEntropyIT.compareCopies(pair);
+      Comparisons.runAntiEntropy(pair);
       for (String office : idsByOffice.keySet()) {
         assertThat(pair.queryStrings(office, "SELECT name FROM item"))
             .containsExactly("saved", "saved");
@@ -199,7 +200,7 @@ class RepairSafetyIT {
           return true;
         });
 
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     assertThat(cluster.queryLong("depot-1", ROW_COUNT)).isEqualTo(3000);
     assertThat(cluster.queryLong("depot-1", "SELECT repaired_row_count FROM rowship.anti_entropy"))
         .isZero();

@@ -19,6 +19,7 @@ import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
+import org.rowship.testing.Comparisons;
 import org.rowship.testing.TestCluster;
 
 class VerifyIT {
@@ -37,7 +38,7 @@ class VerifyIT {
   /** It would repair some of the damage before the command sees it. */
   @BeforeAll
   static void disableAntiEntropy() throws Exception {
-    AntiEntropyIT.compareCopies(cluster);
+    Comparisons.runAntiEntropy(cluster);
     for (String office : cluster.getOfficeNames()) {
       cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
     }

@@ -13,6 +13,7 @@ import org.postgresql.copy.CopyManager;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.testing.Standby;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -53,6 +54,27 @@ class GuardRemovalIT {
         cluster.waitUntilValue("depot-1", GUARDED_TABLES, table);
       }
     }
+  }
+
+  /** pg_dump lists the checks in its MVCC snapshot, and reads their current definitions. */
+  @Test
+  void keepsPlannerChecksWhileADumpRuns() throws Exception {
+    cluster.waitUntilFirstCopyCleanedUp("depot-1");
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    try (Connection admin = cluster.connectAsAdmin("depot-1");
+        Connection dump = cluster.connectAsAdmin("depot-1")) {
+      Sql.execute(admin, "SET session_replication_role = replica");
+      FirstCopyGuard.installPlannerCheck(
+          admin, CatalogReader.readCatalog(admin).getUserTables().get(0));
+      Sql.execute(dump, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE pg_extension");
+      GuardRemoval removal = new GuardRemoval();
+
+      Waits.waitUntilAsserted(() -> assertThat(removal.tryRemovePolicies(admin)).isTrue());
+
+      assertThat(FirstCopyGuard.readPlannerCheckRemovals(admin)).hasSize(1);
+    }
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.waitUntilFirstCopyCleanedUp("depot-1");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.rowship.core.version.CounterBlocks;
@@ -170,11 +171,7 @@ class CaptureSessionIT {
       Sql.execute(locker, "SELECT pg_advisory_lock('rowship.change_counter'::regclass::int, 0)");
       Sql.execute(
           writer,
-          """
-          BEGIN; SET LOCAL lock_timeout = '1 min'; SET LOCAL rowship.counter_window = %s;
-          INSERT INTO item (name) VALUES ('beside locks')
-          """
-              .formatted(counter));
+          "BEGIN; SET LOCAL lock_timeout = '1 min'; INSERT INTO item (name) VALUES ('beside locks')");
       Sql.execute(locker, "SELECT pg_advisory_unlock_all()");
       assertThat(
               Sql.queryBoolean(
@@ -315,6 +312,74 @@ class CaptureSessionIT {
 
       assertThat(Sql.queryLong(writer, lockQuery)).isEqualTo(oldKeyLockCount);
       Sql.execute(writer, "ROLLBACK");
+    }
+  }
+
+  /** 2^45 could be a counter of {@code next_key()}, which the session has not called. */
+  @ParameterizedTest
+  @ValueSource(longs = {-7, 1L << 45})
+  void lastvalOfALocalSequenceSurvivesWrites(long value) throws Exception {
+    try (Connection application = cluster.connect("head")) {
+      Sql.execute(application, "CREATE TEMP SEQUENCE local_key MINVALUE -7 START " + value);
+      Sql.execute(application, "SELECT nextval('local_key')");
+      Sql.execute(
+          application,
+          "INSERT INTO scan SELECT generate_series(20001, 23000); DELETE FROM scan WHERE id > 20000");
+      assertThat(Sql.queryLong(application, "SELECT lastval()")).isEqualTo(value);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30001, 33000, 30001", "40001, 43000, 43000", "-9000, -6000, -6000", "-3000, 0, -1"})
+  void largeInsertFindsTheOnlyTombstoneAmongItsKeys(int firstKey, int lastKey, int deletedKey)
+      throws Exception {
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      Sql.execute(
+          admin,
+          "INSERT INTO scan VALUES (%1$s); DELETE FROM scan WHERE id = %1$s".formatted(deletedKey));
+      Sql.update(admin, "INSERT INTO scan SELECT generate_series(?, ?)", firstKey, lastKey);
+      assertThat(Sql.queryLong(admin, "SELECT _version FROM scan WHERE id = ?", deletedKey))
+          .isEqualTo(3);
+      assertThat(
+              Sql.queryLong(
+                  admin,
+                  "SELECT count(*) FROM rowship.replicated_table t, rowship.find_tombstone(t.table_id, record_send(ROW(?::int8))) WHERE relation = 'scan'::regclass",
+                  deletedKey))
+          .isZero();
+      Sql.update(admin, "DELETE FROM scan WHERE id BETWEEN ? AND ?", firstKey, lastKey);
+    }
+  }
+
+  /** The upgrade from format 3 drops a sequence from which the earlier triggers have drawn. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeSurvivesAConcurrentDropOfTheSessionsLastSequence(boolean hasWritten) throws Exception {
+    String write = "INSERT INTO scan VALUES (50001); DELETE FROM scan WHERE id = 50001";
+    try (Connection writer = cluster.connect("head");
+        Connection migrator = cluster.connect("head")) {
+      if (hasWritten) {
+        Sql.execute(writer, write);
+      }
+      Sql.execute(writer, "CREATE SEQUENCE dropped_seq; SELECT nextval('dropped_seq')");
+      Sql.execute(migrator, "BEGIN; DROP SEQUENCE dropped_seq");
+      FutureTask<Void> blockedWrite =
+          new FutureTask<>(
+              () -> {
+                Sql.execute(writer, write);
+                return null;
+              });
+      new Thread(blockedWrite).start();
+      cluster.waitUntilValue(
+          "head",
+          "SELECT count(*) FROM pg_locks WHERE relation = 'dropped_seq'::regclass AND NOT granted AND pid = "
+              + writer.unwrap(PGConnection.class).getBackendPID(),
+          1);
+      Sql.execute(migrator, "COMMIT");
+
+      blockedWrite.get();
+      assertThatThrownBy(() -> Sql.execute(writer, "SELECT lastval()"))
+          .extracting("SQLState")
+          .isEqualTo("42501");
     }
   }
 

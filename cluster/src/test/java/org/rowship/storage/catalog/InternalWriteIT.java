@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.coordination.adoption.RowStaging;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
@@ -210,6 +212,22 @@ class InternalWriteIT {
       admin.rollback();
     }
     cluster.waitUntilConverged();
+  }
+
+  @Test
+  void stagingOfUnprovenRowsWaitsForARunningMigration() throws Exception {
+    Database database = new Database(cluster.getOffice("depot").getServer().getAdminUrl());
+    try (Connection migration = database.connect();
+        Connection staging = database.connect()) {
+      migration.setAutoCommit(false);
+      staging.setAutoCommit(false);
+      Sql.execute(migration, "LOCK TABLE rowship.migration_column");
+      Sql.execute(staging, "SET LOCAL lock_timeout = '50ms'");
+      VersionVector ids = VersionVector.of(new ChangeId(2L << 48, 1));
+      assertThatThrownBy(() -> RowStaging.copyUnprovenRows(staging, ids, false))
+          .extracting("SQLState")
+          .isEqualTo("55P03");
+    }
   }
 
   @Test

@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
@@ -31,8 +30,7 @@ final class ScopeConversionIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}", SCHEMA)
-          .withUnreleasedFeatures(UnreleasedFeature.SUBSETS);
+      new TestCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}", SCHEMA);
 
   @Test
   void convertsReplicatedTablesAndKeepsTheMeaningOfStatements() throws Exception {
@@ -47,14 +45,14 @@ final class ScopeConversionIT {
     cluster.runCommand(command).assertFailure("run 'rowship table remove'");
 
     cluster.runCommand("table", "remove", "\"Order\"", "\"Order line\"").assertSuccess();
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "TRUNCATE \"Order\", \"Order line\"");
     CommandResult dryRun = cluster.runCommand(ObjectArrays.concat(command, "--dry-run"));
-    cluster.applyMigration(dryRun.assertFailure("with a fix: 2").stdout()).assertSuccess();
+    cluster.applyMigration(dryRun.assertSuccess().stdout()).assertSuccess();
     cluster.runCommand(command).assertSuccess();
     cluster.waitUntilConverged();
     assertThat(cluster.queryStrings("depot", LINES)).containsExactly("1 a 0", "2 a 1 0", "3 b 0");
-    assertThat(
-            cluster.queryStrings("head", "SELECT kind FROM rowship.conflict WHERE state = 'open'"))
-        .isEmpty();
+    assertThat(cluster.queryStrings("head", "SELECT kind FROM rowship.conflict")).isEmpty();
 
     cluster.execute(
         "depot",

@@ -113,7 +113,8 @@ class ServerDifferencesIT {
             2,
             List.of(new SchemaVersionStep.Source(0, null, WireType.NUMERIC, 9)),
             Map.of(),
-            List.of());
+            List.of(),
+            null);
     try (Connection connection = cluster.connect("head")) {
       Sql.forEachRow(
           connection,

@@ -22,6 +22,7 @@ public final class Agent {
 
   private final OfficeDirectory directory;
   private final ContinuityProof continuity = new ContinuityProof();
+  private final DatabaseHealth health = new DatabaseHealth();
   private @Nullable String lastFailure;
 
   /** Until it is set, the holder of the database's claim can be {@code rowship upgrade}. */
@@ -63,6 +64,7 @@ public final class Agent {
               ? Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY)
               : RETRY_DELAY;
       logFailure(failure);
+      health.recordFailure(failure);
       operations.recordFailure(failure);
       Thread.sleep(retryDelay.toMillis());
     }
@@ -77,7 +79,7 @@ public final class Agent {
             operations.getAdmin().setUnavailableCause(state);
           });
       isUpgraded = true;
-      Session session = new Session(directory, operations.getAdmin(), continuity, tasks);
+      Session session = new Session(directory, operations.getAdmin(), continuity, health, tasks);
       operations.attachSession(session);
       return tasks.awaitFailure();
     } catch (InterruptedException e) {

@@ -13,11 +13,13 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.LateEditSession;
+import org.rowship.coordination.membership.UnacceptedEdits;
 import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.coordination.recovery.PromotionGuard;
 import org.rowship.coordination.recovery.RecoveryStateReader;
 import org.rowship.coordination.recovery.RowRecovery;
 import org.rowship.coordination.recovery.RpcSampleClient;
+import org.rowship.core.delta.DeltaContext;
 import org.rowship.core.route.Route;
 import org.rowship.core.route.RouteStatus;
 import org.rowship.core.segment.ChunkedPayload;
@@ -27,6 +29,7 @@ import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Promotions;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.config.ForcedThinLinks;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Sql;
@@ -57,6 +60,7 @@ import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.LogFlusher;
 import org.rowship.storage.log.TransactionProgress;
+import org.rowship.storage.store.BaseLookups;
 
 /** Loads an office's durable state, and connects capture, log, links and apply. */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
@@ -81,8 +85,8 @@ final class Engine implements Replication {
   private volatile VersionVector initialVersionVector = VersionVector.EMPTY;
 
   /** Claims the database and starts all threads. */
-  Engine(OfficeDirectory directory, TaskGroup tasks) throws Exception {
-    office = new OfficeContext(directory, tasks, this::isCatchingUp);
+  Engine(OfficeDirectory directory, DatabaseHealth health, TaskGroup tasks) throws Exception {
+    office = new OfficeContext(directory, health, tasks, this::isCatchingUp);
     apply = new ApplyWiring(office);
     tokens = new TokenWiring(office, apply);
     snapshots = new SnapshotWiring(office, apply.applier);
@@ -111,8 +115,12 @@ final class Engine implements Replication {
                 office.topology,
                 office.catalogs::get,
                 ChunkedPayload.CHUNK_BYTES),
+            new DeltaContext(
+                new BaseLookups(office.database, tasks, office.catalogs), office.applied::get),
+            ForcedThinLinks.isEnabled(),
             Ticker.systemTicker());
     peers = new Peers(local, office.routes, this::startLateEditSession, tasks);
+    UnacceptedEdits.serveColumnNames(peers.getRouter(), office.catalogs);
 
     tasks.start("startup", () -> start(tasks));
   }
@@ -235,6 +243,10 @@ final class Engine implements Replication {
     links.thenAccept(manager -> manager.setEnrolmentHandler(handler));
   }
 
+  void closeLink(int peerId, String reason) {
+    peers.closeLink(peerId, reason);
+  }
+
   void setCloneHandler(CloneHandler handler) {
     links.thenAccept(manager -> manager.setCloneHandler(handler));
   }
@@ -254,6 +266,7 @@ final class Engine implements Replication {
             office.pool,
             link,
             office.topology,
+            this::getPromotions,
             changes -> lossProbe.get().findLostChanges(changes));
     office.tasks.start("late-edits-" + link.getPeerId(), session::run);
     return session;

@@ -1,10 +1,13 @@
 package org.rowship.app.agent;
 
 import com.google.common.base.Ticker;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.sql.SQLException;
+import java.util.List;
 import org.rowship.coordination.recovery.CloneGuard;
 import org.rowship.coordination.recovery.HistoryContext;
 import org.rowship.coordination.recovery.HistoryGuard;
@@ -18,6 +21,7 @@ import org.rowship.replication.progress.Replication;
 
 /** Creates the history checks and starts the comparison of offices. */
 final class EntropyWiring {
+  private static final long DISPUTE_INTERVAL_MILLIS = 2000;
 
   private EntropyWiring() {}
 
@@ -31,7 +35,12 @@ final class EntropyWiring {
             PostgresHistoryStore.createPool(office.pool),
             client,
             Ticker.systemTicker()),
-        replication::captureCommitted);
+        replication::captureCommitted,
+        peerId -> office.writer.append(peerId, List.of(), List.of()),
+        // A memory snapshot includes each generator's state, but not the timing after it.
+        () ->
+            new SecureRandom().nextLong()
+                ^ Hashing.murmur3_128().hashLong(System.nanoTime()).asLong());
   }
 
   static CloneGuard startCloneGuard(OfficeContext office, Rpc rpc)
@@ -47,6 +56,15 @@ final class EntropyWiring {
     AntiEntropy antiEntropy =
         new AntiEntropy(replication, historyGuard, office.catalogs::get, office.pool, rpc);
     office.tasks.start("anti-entropy", office.tasks.isolateFailures(antiEntropy::run));
+    office.tasks.start(
+        "disputes",
+        office.tasks.isolateFailures(
+            () -> {
+              while (true) {
+                historyGuard.resolveDisputes();
+                Thread.sleep(DISPUTE_INTERVAL_MILLIS);
+              }
+            }));
     return antiEntropy;
   }
 

@@ -39,13 +39,21 @@ final class LogWiring {
     connection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
     office.claimConnection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
     PostgresSegmentStore.forceIndexScans(office.claimConnection);
-    office.tasks.start("log-writer", () -> office.writer.run(new PostgresLogAppender(connection)));
+    office.tasks.start(
+        "log-writer",
+        () -> office.writer.run(office.health.watchAppender(new PostgresLogAppender(connection))));
     office.tasks.startPeriodic(
         "log-flusher",
         OfficeContext.REFRESH_INTERVAL,
-        () -> office.flusher.run(() -> office.pool.run(LogFlusher::flushWal)));
+        () ->
+            office.flusher.run(
+                () ->
+                    office.pool.run(
+                        pooled -> office.health.runWrite(() -> LogFlusher.flushWal(pooled)))));
     office.tasks.startPeriodic(
-        "claim-check", OfficeContext.REFRESH_INTERVAL, office.claimCheck::run);
+        "claim-check",
+        OfficeContext.REFRESH_INTERVAL,
+        () -> office.health.runQuery(office.claimConnection));
   }
 
   static void start(OfficeContext office, Peers peers, HeadProgress headProgress) {

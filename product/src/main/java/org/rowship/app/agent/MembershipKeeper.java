@@ -11,9 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rowship.coordination.membership.FallbackTable;
+import org.rowship.coordination.membership.MembershipCache;
 import org.rowship.coordination.membership.MembershipFiles;
-import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.coordination.promotion.PromotionFile;
 import org.rowship.coordination.recovery.LocationGuard;
 import org.rowship.coordination.recovery.PromotionGuard;
@@ -22,7 +21,6 @@ import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.OfficeKey;
-import org.rowship.core.topology.Topology;
 import org.rowship.core.topology.TreeConfirmation.State;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
@@ -37,6 +35,8 @@ final class MembershipKeeper {
 
   private final OfficeDirectory directory;
   private final MembershipFiles files;
+  private final JvmProfileUpdater profileUpdater;
+  private final MembershipCache cache = new MembershipCache();
   private final Marks marks;
   private final AppliedVersionVector applied;
   private final Stopwatch uptime = Stopwatch.createUnstarted();
@@ -53,6 +53,7 @@ final class MembershipKeeper {
     this.marks = marks;
     this.applied = applied;
     files = new MembershipFiles(directory.getPath());
+    profileUpdater = new JvmProfileUpdater(directory);
     state =
         new MembershipState(
             directory.getOfficeId(),
@@ -98,12 +99,14 @@ final class MembershipKeeper {
 
   private void readRows(Connection connection) throws SQLException {
     VersionVector changes = applied.get();
+    cache.refreshRows(connection);
     state.setStoredRows(
-        OfficeTable.readStampedRows(connection),
-        changes,
-        peerId -> marks.get(peerId).versionVector());
+        cache.getOfficeRows(), changes, peerId -> marks.get(peerId).versionVector());
     files.write(state.getSaved());
-    readFallbacks(connection);
+    updateFallbacks();
+    if (applied.hasRows()) {
+      profileUpdater.updateProfile(state.get());
+    }
     promotionFile.tryStore();
     if (state.findNewerKey(ownKey) != null) {
       // `rowship join --keep-database` replaces the key beside a running agent.
@@ -115,9 +118,9 @@ final class MembershipKeeper {
   }
 
   /** Until its first copy, a new office dials the fallbacks that its network file implies. */
-  private void readFallbacks(Connection connection) throws SQLException {
+  private void updateFallbacks() {
     int officeId = directory.getOfficeId();
-    Fallbacks fallbacks = FallbackTable.readRows(connection).addSavedRow(savedFallbackRow);
+    Fallbacks fallbacks = cache.getFallbacks().addSavedRow(savedFallbackRow);
     FallbackRow ownRow = fallbacks.getCurrentRow(officeId);
     if (ownRow.id() != 0) {
       savedFallbackRow = ownRow;
@@ -129,10 +132,8 @@ final class MembershipKeeper {
   }
 
   private FallbackRow computeConfiguredFallbackRow() {
-    Topology configured = directory.getNetwork().topology();
-    return configured
+    return FallbackRules.addDefaults(directory.getNetwork().topology())
         .fallbacks()
-        .addRows(FallbackRules.findDefaultChanges(configured))
         .getCurrentRow(directory.getOfficeId());
   }
 

@@ -49,7 +49,7 @@ final class OfficeContext {
   /** Accepts connections only while the claim lasts. */
   final Database database;
 
-  final ClaimCheck claimCheck;
+  final DatabaseHealth health;
   final ConnectionPool pool;
   final JobScheduler scheduler;
   final MembershipKeeper membership;
@@ -65,7 +65,11 @@ final class OfficeContext {
   final WithheldSegments withheldSegments;
 
   /** Claims the database and loads the durable state. */
-  OfficeContext(OfficeDirectory directory, TaskGroup tasks, BooleanSupplier isCatchingUp)
+  OfficeContext(
+      OfficeDirectory directory,
+      DatabaseHealth health,
+      TaskGroup tasks,
+      BooleanSupplier isCatchingUp)
       throws Exception {
     this.directory = directory;
     this.tasks = tasks;
@@ -73,7 +77,7 @@ final class OfficeContext {
     claimConnection = directory.getDatabase().connect(tasks);
     origin = DatabaseClaim.acquire(claimConnection, officeId);
     database = directory.getDatabase().bindTo(claimConnection);
-    claimCheck = new ClaimCheck(claimConnection);
+    this.health = health;
     pool = new ConnectionPool(database, tasks);
     scheduler = new JobScheduler(pool, tasks);
     LocationGuard.checkLocation(directory, claimConnection);

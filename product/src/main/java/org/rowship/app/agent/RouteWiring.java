@@ -26,7 +26,7 @@ final class RouteWiring {
         () ->
             new OfficeState(
                 office.applied.hasRows(),
-                office.claimCheck.isDatabaseResponsive(),
+                office.health.isUsable(),
                 isTransferring.get(),
                 office.flusher.getFlushed()));
   }

@@ -25,9 +25,14 @@ final class Session {
   private final TokenService tokens;
   private final PromotionService promotion;
 
-  Session(OfficeDirectory directory, AdminServer admin, ContinuityProof continuity, TaskGroup tasks)
+  Session(
+      OfficeDirectory directory,
+      AdminServer admin,
+      ContinuityProof continuity,
+      DatabaseHealth health,
+      TaskGroup tasks)
       throws Exception {
-    engine = new Engine(directory, tasks);
+    engine = new Engine(directory, health, tasks);
     rpc = new Rpc(engine.getRouter(), tasks);
     OfficeContext office = engine.getContext();
     tokens = engine.getTokenWiring().start(engine, rpc, admin, continuity);

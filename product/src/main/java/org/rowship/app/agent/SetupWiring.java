@@ -6,6 +6,7 @@ import java.util.List;
 import org.rowship.coordination.adoption.AdoptionPublisher;
 import org.rowship.coordination.adoption.DemotedChanges;
 import org.rowship.coordination.enrolment.EnrolmentService;
+import org.rowship.coordination.enrolment.FirstCopyService;
 import org.rowship.coordination.recovery.DatabaseProperties;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
@@ -32,6 +33,12 @@ final class SetupWiring {
         "database-properties", PROPERTY_INTERVAL, DatabaseProperties::synchronizeProperties);
     office.scheduler.schedule(
         "sequence-positions", POSITION_INTERVAL, SequenceModes::recordPositions);
+    new FirstCopyService(engine, engine.snapshots.sender)
+        .start(
+            rpc,
+            admin,
+            peerId -> engine.closeLink(peerId, "a first copy was imported"),
+            office.tasks);
     engine.setEnrolmentHandler(
         EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
   }

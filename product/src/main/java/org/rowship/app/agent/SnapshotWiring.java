@@ -23,9 +23,6 @@ final class SnapshotWiring {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CONDITION_INTERVAL = Duration.ofSeconds(10);
 
-  /** A smaller snapshot is merged within seconds, and the neighbors then get their own. */
-  private static final long MIN_RELAYED_ROW_COUNT = 100_000;
-
   final SnapshotSender sender;
   final SnapshotReceiver receiver;
   final ExchangeMaintenance maintenance;
@@ -58,8 +55,7 @@ final class SnapshotWiring {
             office.marks,
             office.routes,
             office.tasks,
-            Ticker.systemTicker(),
-            MIN_RELAYED_ROW_COUNT);
+            Ticker.systemTicker());
     target =
         new PostgresSnapshotTarget(
             context, new ChangeObservers(context, office.claimConnection), maintenance);
@@ -71,6 +67,10 @@ final class SnapshotWiring {
   void start() {
     office.scheduler.schedule(
         "exchange-conditions", CONDITION_INTERVAL, target::checkExchangeConditions);
+    office.scheduler.schedule(
+        "export-expiry",
+        CONDITION_INTERVAL,
+        connection -> new OutgoingSnapshots(connection).deleteExpiredExports());
     KeyCounter keyCounter = new KeyCounter(office.origin);
     office.scheduler.schedule(
         "key-counter",

@@ -24,6 +24,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
  * and gets a stack trace, as all do when the variable ROWSHIP_DEBUG is set.
  */
 final class ErrorHandler implements IExecutionExceptionHandler, IParameterExceptionHandler {
+  /** A closed or broken connection, and a backend that a shutdown or a crash has ended. */
+  private static final String LOST_CONNECTION_STATES = "08003|08006|57P01|57P02";
+
   @Override
   public int handleExecutionException(
       Exception exception, CommandLine commandLine, ParseResult parseResult) {
@@ -85,6 +88,11 @@ final class ErrorHandler implements IExecutionExceptionHandler, IParameterExcept
                     .skipNulls()
                     .join(server.getMessage(), server.getDetail(), server.getHint()));
       }
+    }
+    if (SqlStates.hasState(error, LOST_CONNECTION_STATES)) {
+      message =
+          "the connection to the database was lost (%s); once the database runs, check whether the command took effect, and otherwise repeat it"
+              .formatted(message);
     }
     return message.strip().replaceAll("\\s*\\R\\s*", "; ");
   }

@@ -1,32 +1,33 @@
 package org.rowship.app.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.enrolment.EnrolmentState;
 import org.rowship.coordination.enrolment.Invitation;
 import org.rowship.coordination.enrolment.InvitationRequest;
-import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.coordination.enrolment.InvitationRules;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
-import org.rowship.core.topology.Topology;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
-import org.rowship.platform.config.NetworkConfig;
+import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.PrivateFiles;
-import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.task.Deadline;
 import org.rowship.storage.catalog.SubscriptionChecks;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -35,11 +36,12 @@ import picocli.CommandLine.Parameters;
     name = "invite",
     description = {
       "Creates a secret, single-use invitation for 'rowship join', to add or rebuild an office.",
-      "Run it at the head office or at the office's parent. It cancels the office's last invitation."
+      "Run it at the head office or at the office's parent. Naming an office cancels its last invitation."
     },
     footer = {
       "  rowship office invite depot-1 --output depot-1.invitation",
       "  rowship office invite depot-34 --id 41 --parent hub-2",
+      "  rowship office invite depot-35 --id 42 --parent hub-2 --subscription 10,11",
       "  rowship office invite --config network.yaml --output invitations"
     })
 final class InviteCommand extends ReportCommand {
@@ -52,7 +54,7 @@ final class InviteCommand extends ReportCommand {
       names = "--config",
       paramLabel = "FILE",
       description =
-          "Invites each office of a network file but the head office, and adds those that are new.")
+          "Adds a network file's new offices, and invites those that have not joined. Can be repeated.")
   private @Nullable Path configFile;
 
   @Option(names = "--id", paramLabel = "N", description = "A new office's ID.")
@@ -71,7 +73,6 @@ final class InviteCommand extends ReportCommand {
       names = "--subscription",
       paramLabel = "VALUE",
       split = ",",
-      hidden = true,
       description =
           "The scope values whose rows a new office holds. They never change. Default: all rows.")
   private @Nullable List<String> subscriptionValues;
@@ -91,17 +92,22 @@ final class InviteCommand extends ReportCommand {
           "An owner-only file for the invitation. With --config, a directory for OFFICE.invitation.")
   private @Nullable Path outputFile;
 
-  record Report(String office, Instant expiresAt, @Nullable String invitation) {}
+  @Mixin private DryRunOption dryRun;
+
+  /** {@code expiresAt} is null if a dry run has skipped the invitation. */
+  record Report(String office, @Nullable Instant expiresAt, @Nullable String invitation) {}
 
   @Override
-  public Integer call() throws IOException, InterruptedException, SQLException {
+  public Integer call()
+      throws IOException, InterruptedException, SQLException, GeneralSecurityException {
+    InvitationRules.checkLifetime(lifetime);
     if (configFile != null
         && outputFile != null
         && Stream.of(officeName, id, parentName, address, subscriptionValues)
             .allMatch(Objects::isNull)) {
-      Topology topology = NetworkConfig.read(configFile).topology();
-      checkSubscriptions(topology, configFile);
-      inviteNetwork(topology, outputFile);
+      inviteNetwork(new NetworkFileImport(configFile), outputFile);
+    } else if (dryRun.isEnabled()) {
+      throw new IllegalArgumentException("--dry-run needs --config and --output, and no OFFICE");
     } else if (configFile == null && officeName != null) {
       inviteOffice(officeName);
     } else {
@@ -110,60 +116,80 @@ final class InviteCommand extends ReportCommand {
     return 0;
   }
 
-  /** A bad subscription is refused before the first invitation. An existing one is not checked. */
-  private void checkSubscriptions(Topology topology, Path file) throws IOException, SQLException {
-    List<Office> partialOffices =
-        new ArrayList<>(topology.offices().stream().filter(Office::isPartial).toList());
-    if (!partialOffices.isEmpty()) {
-      try (Connection connection = office.connect()) {
-        for (Office member : OfficeTable.readOffices(connection)) {
-          partialOffices.removeIf(partial -> partial.id() == member.id());
-        }
-        requireNone(
-            SubscriptionObstacles.findObstacles(
-                SubscriptionChecks.ofReplicatedTables(connection), partialOffices, file));
-      }
-    }
-  }
-
   private static void requireNone(List<String> obstacles) {
     if (!obstacles.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", obstacles));
     }
   }
 
-  /** Parents come first, because a new office needs its parent. */
-  private void inviteNetwork(Topology topology, Path directory)
-      throws IOException, InterruptedException {
-    AdminClient agent = new AdminClient(office.open());
-    List<Report> reports = new ArrayList<>();
-    for (Queue<Office> parents = new ArrayDeque<>(List.of(topology.getHead()));
-        !parents.isEmpty(); ) {
-      Office parent = parents.remove();
-      for (Office child : topology.offices()) {
-        if (child.parentId() == parent.id()) {
-          Invitation invitation =
-              requestInvitation(
-                  agent,
-                  new InvitationRequest(
-                      child.name(),
-                      child.id(),
-                      parent.name(),
-                      child.address(),
-                      lifetime,
-                      child.subscription()));
-          PrivateFiles.writeText(
-              directory.resolve(child.name() + ".invitation"), invitation.formatText() + "\n");
-          reports.add(new Report(child.name(), invitation.expiresAt(), null));
-          parents.add(child);
-        }
-      }
+  private void inviteNetwork(NetworkFileImport network, Path directory)
+      throws IOException, InterruptedException, SQLException, GeneralSecurityException {
+    checkOutputDirectory(directory);
+    OfficeDirectory head = office.open();
+    EnrolmentState enrolments;
+    try (Connection connection = office.connect()) {
+      enrolments = new EnrolmentState(head.getPath(), connection);
+      network.addNewOffices(connection, enrolments, dryRun.isEnabled());
     }
+    List<Report> reports = new ArrayList<>();
+    int keptCount = 0;
+    for (Office invitee : network.getUnjoinedOffices()) {
+      Path file = directory.resolve(invitee.name() + ".invitation");
+      Invitation invitation = findInvitation(file);
+      if (invitation != null
+          && invitation.parentId() == invitee.parentId()
+          && invitation
+              .parentAddress()
+              .equals(InvitationRules.requireParentAddress(invitee, network.getNetwork()))
+          && enrolments.isValid(invitee.id(), invitation)) {
+        keptCount++;
+      } else if (dryRun.isEnabled()) {
+        reports.add(new Report(invitee.name(), null, null));
+        continue;
+      } else {
+        invitation =
+            requestInvitation(
+                new AdminClient(head),
+                new InvitationRequest(invitee.name(), null, null, null, lifetime, null));
+        PrivateFiles.writeText(file, invitation.formatText() + "\n");
+      }
+      reports.add(new Report(invitee.name(), invitation.expiresAt(), null));
+    }
+    String summary =
+        "%s %d invitations to %s. New offices: %d, invitations that are still valid: %d, offices that have joined: %d."
+            .formatted(
+                dryRun.isEnabled() ? "Would write" : "Wrote",
+                reports.size() - keptCount,
+                directory,
+                network.getNewOfficeCount(),
+                keptCount,
+                network.getJoinedOfficeCount());
     json.print(
         reports,
         () ->
-            "Wrote %s invitations to %s. Parents first, run: rowship join --invitation OFFICE.invitation"
-                .formatted(reports.size(), directory));
+            reports.isEmpty() || dryRun.isEnabled()
+                ? summary
+                : summary + "\nParents first, run: rowship join --invitation OFFICE.invitation");
+  }
+
+  private static void checkOutputDirectory(Path directory) {
+    Path existing = directory.toAbsolutePath();
+    while (!Files.exists(existing)) {
+      existing = Objects.requireNonNull(existing.getParent());
+    }
+    if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
+      throw new IllegalArgumentException(
+          "--output is " + directory + ", but " + existing + " is not a writable directory");
+    }
+  }
+
+  /** Returns null if {@code file} is missing or damaged. */
+  private static @Nullable Invitation findInvitation(Path file) throws IOException {
+    try {
+      return Invitation.parseText(Files.readAllBytes(file));
+    } catch (NoSuchFileException | IllegalArgumentException e) {
+      return null;
+    }
   }
 
   private void inviteOffice(String name) throws IOException, InterruptedException, SQLException {
@@ -189,7 +215,6 @@ final class InviteCommand extends ReportCommand {
     if (subscriptionValues == null) {
       return null;
     }
-    UnreleasedFeature.SUBSETS.checkOption("--subscription");
     if (subscriptionValues.isEmpty()) {
       throw new IllegalArgumentException(
           "--subscription has no value; list values like 10,11, or omit it for a full office");

@@ -42,6 +42,7 @@ public final class Main {
           TokenCommand.class,
           OfficeCommand.class,
           TableCommand.class,
+          PartitionCommand.class,
           SchemaCommand.class,
           CompletionCommand.class);
 

@@ -4,8 +4,12 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.coordination.migration.MigrationIssuer;
 import org.rowship.coordination.migration.SchemaChange;
+import org.rowship.core.topology.TableWriters;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.storage.catalog.IncompatibilityFinder;
@@ -30,21 +34,42 @@ final class MigrationOptions {
           "States that the head office's database was not restored from a backup, if a neighbor has been offline since it started.")
   private boolean assumesCurrent;
 
-  /** Reports the findings that {@code tables} add. Returns whether none is an obstacle. */
-  boolean checkAddedTables(List<TableConfig> tables, FixScriptOption fixScript)
+  /**
+   * Reports the findings that {@code tables} add. Returns the exit code if one is an obstacle,
+   * which is 0 only if a dry run has printed a script that removes them all.
+   */
+  OptionalInt checkAddedTables(List<TableConfig> tables, FixScriptOption fixScript)
       throws IOException, SQLException {
     try (Connection connection = office.open().getDatabase().connect()) {
       StoredFormat.requireCurrent(connection);
       IncompatibilityReport report = IncompatibilityFinder.findAddedObstacles(connection, tables);
-      boolean canAdd = fixScript.reportFindings(report, "rowship schema apply");
-      if (!canAdd) {
-        boolean printsScript =
-            isDryRun
-                && !fixScript.isEnabled()
-                && tables.stream().anyMatch(table -> !table.scope().isEmpty());
-        json.print(report, () -> printsScript ? report.fixScript() : "Nothing was changed.");
+      if (fixScript.reportFindings(report, "rowship schema apply")) {
+        return OptionalInt.empty();
       }
-      return canAdd;
+      boolean printsScript =
+          isDryRun
+              && !fixScript.isEnabled()
+              && tables.stream().anyMatch(table -> !table.scope().isEmpty());
+      json.print(report, () -> printsScript ? report.fixScript() : "Nothing was changed.");
+      boolean isScriptComplete =
+          report.obstacles().stream().allMatch(obstacle -> obstacle.fix() != null);
+      return OptionalInt.of(printsScript && isScriptComplete ? 0 : 1);
+    }
+  }
+
+  /** Returns {@link TableWriters#ALL} for null {@code names}. */
+  TableWriters resolveWriters(@Nullable List<String> names) throws IOException, SQLException {
+    if (names == null) {
+      return TableWriters.ALL;
+    }
+    try (Connection connection = office.connect()) {
+      return TableWriters.resolveNames(
+          names.stream().map(String::strip).toList(),
+          OfficeTable.readTopology(connection)
+              .orElseThrow(
+                  () ->
+                      new IllegalStateException(
+                          "this office does not have its first copy of the rows; try again later")));
     }
   }
 
@@ -55,9 +80,15 @@ final class MigrationOptions {
 
   MigrationIssuer.Report runMigration(SchemaChange change, boolean allowsConstraints)
       throws IOException, SQLException, InterruptedException {
-    return new MigrationIssuer(
-            office.open(), new MigrationIssuer.Options(isDryRun, allowsConstraints, assumesCurrent))
-        .issueMigration(change);
+    return new MigrationIssuer(office.open(), getOptions(allowsConstraints)).issueMigration(change);
+  }
+
+  MigrationIssuer.Options getOptions(boolean allowsConstraints) {
+    return new MigrationIssuer.Options(isDryRun, allowsConstraints, assumesCurrent);
+  }
+
+  JsonOption getJsonOption() {
+    return json;
   }
 
   /** Checks {@code change} by a dry run, also without {@code --dry-run}. */

@@ -10,6 +10,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       OfficeListCommand.class,
       InviteCommand.class,
+      ExportCopyCommand.class,
+      ImportCopyCommand.class,
       MoveCommand.class,
       FallbackCommand.class,
       RetireCommand.class,

@@ -36,6 +36,11 @@ final class StatusCommand extends ReportCommand {
   @Option(names = "--watch", description = "Repeat each second. With --json, print one line each.")
   private boolean watch;
 
+  @Option(
+      names = "--all",
+      description = "Lists each office and problem. Above 50 offices, similar ones share a line.")
+  private boolean showsAll;
+
   @Option(names = "--warning-lag", paramLabel = "DURATION", description = "Default: 1m.")
   private Duration warningLag = StatusRequest.ONCE.warningLag();
 
@@ -57,7 +62,7 @@ final class StatusCommand extends ReportCommand {
     try {
       NetworkStatus status =
           client.call(StatusService.GET, new StatusRequest(watch, warningLag, criticalLag));
-      printFrame(status, StatusText.formatStatus(status));
+      printFrame(status, StatusText.formatStatus(status, showsAll));
       return status.severity().getExitCode();
     } catch (AdminException e) {
       if (!e.isUnavailable()) {

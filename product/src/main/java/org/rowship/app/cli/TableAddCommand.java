@@ -3,12 +3,13 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.migration.SchemaChange;
+import org.rowship.core.topology.TableWriters;
 import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
-import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,7 +22,12 @@ import picocli.CommandLine.Parameters;
       "Starts to replicate tables that exist at every office. Run it at the head office.",
       "Each office's existing rows replicate as its inserts."
     },
-    footer = {"  rowship table add invoice invoice_line", "  rowship table add tariff --token"})
+    footer = {
+      "  rowship table add invoice invoice_line",
+      "  rowship table add tariff --token",
+      "  rowship table add rate --writers head",
+      "  rowship table add shipment scan --scope from_site,to_site"
+    })
 final class TableAddCommand implements Callable<Integer> {
   @Mixin private MigrationOptions migration;
   @Mixin private FixScriptOption fixScript;
@@ -42,22 +48,31 @@ final class TableAddCommand implements Callable<Integer> {
       names = "--scope",
       paramLabel = "COLUMN",
       split = ",",
-      hidden = true,
       description =
           "The columns by which offices subscribe to the rows. With --dry-run, prints the script that puts them into the keys. Default: each office holds all rows.")
   private @Nullable List<String> scopeColumns;
 
+  @Option(
+      names = "--writers",
+      paramLabel = "OFFICE",
+      split = ",",
+      description = "The offices that may write the tables. Default: all.")
+  private @Nullable List<String> writerNames;
+
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     ScopeConfig scope = parseScope();
+    TableWriters writers = migration.resolveWriters(writerNames);
     List<TableConfig> tables =
         names.stream()
             .map(
                 name ->
-                    new TableConfig(name, token || tokenCondition != null, tokenCondition, scope))
+                    new TableConfig(
+                        name, token || tokenCondition != null, tokenCondition, scope, writers))
             .toList();
-    if (!migration.checkAddedTables(tables, fixScript)) {
-      return 1;
+    OptionalInt exitCode = migration.checkAddedTables(tables, fixScript);
+    if (exitCode.isPresent()) {
+      return exitCode.getAsInt();
     }
     return migration.issueMigration(SchemaChange.ofAddition(tables), false);
   }
@@ -66,7 +81,6 @@ final class TableAddCommand implements Callable<Integer> {
     if (scopeColumns == null) {
       return ScopeConfig.NONE;
     }
-    UnreleasedFeature.SUBSETS.checkOption("--scope");
     if (scopeColumns.isEmpty() || scopeColumns.stream().anyMatch(String::isBlank)) {
       throw new IllegalArgumentException(
           "--scope has an empty name; list columns like from_site,to_site, or omit it for a shared table");

@@ -5,7 +5,12 @@ import picocli.CommandLine.Command;
 /** The {@code rowship table} group. */
 @Command(
     name = "table",
-    description = "Lists, adds and removes replicated tables.",
+    description = "Lists, adds and removes replicated tables, and sets their writers.",
     footer = "  rowship table add invoice",
-    subcommands = {TableListCommand.class, TableAddCommand.class, TableRemoveCommand.class})
+    subcommands = {
+      TableListCommand.class,
+      TableAddCommand.class,
+      TableSetWritersCommand.class,
+      TableRemoveCommand.class
+    })
 final class TableCommand {}

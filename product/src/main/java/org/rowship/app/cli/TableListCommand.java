@@ -3,7 +3,10 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.text.TextTable;
 import org.rowship.storage.catalog.TableEntry;
@@ -13,28 +16,34 @@ import picocli.CommandLine.Command;
 /** {@code rowship table list}. */
 @Command(
     name = "list",
-    description = "Shows the replicated tables, and which of their rows need an edit token.",
+    description =
+        "Shows the replicated tables, their scopes and writers, and which of their rows need an edit token.",
     footer = "  rowship table list")
 final class TableListCommand extends ReportCommand {
 
   record Report(List<TableConfig> tables, List<String> beingRemoved) {
+    private static String formatProtection(TableConfig table) {
+      String condition = table.tokenCondition() == null ? "" : " if " + table.tokenCondition();
+      return table.token() ? "token" + condition : "none";
+    }
+
     String formatText() {
       boolean hasScopes = tables.stream().anyMatch(table -> !table.scope().isEmpty());
-      TextTable text =
-          hasScopes
-              ? new TextTable("TABLE", "PROTECTION", "SCOPE")
-              : new TextTable("TABLE", "PROTECTION");
+      boolean hasWriters = tables.stream().anyMatch(table -> !table.writers().admitsAll());
+      Map<String, Function<TableConfig, String>> columns = new LinkedHashMap<>();
+      columns.put("TABLE", TableConfig::name);
+      columns.put("PROTECTION", Report::formatProtection);
+      if (hasScopes) {
+        columns.put(
+            "SCOPE", table -> table.scope().isEmpty() ? "shared" : table.scope().toString());
+      }
+      if (hasWriters) {
+        columns.put("WRITERS", table -> table.writers().toString());
+      }
+      TextTable text = new TextTable(columns.keySet().toArray(String[]::new));
       for (TableConfig table : tables) {
-        String condition = table.tokenCondition() == null ? "" : " if " + table.tokenCondition();
-        String protection = table.token() ? "token" + condition : "none";
-        if (hasScopes) {
-          text.addRow(
-              table.name(),
-              protection,
-              table.scope().isEmpty() ? "shared" : table.scope().toString());
-        } else {
-          text.addRow(table.name(), protection);
-        }
+        text.addRow(
+            columns.values().stream().map(column -> column.apply(table)).toArray(String[]::new));
       }
       return beingRemoved.isEmpty()
           ? text.toString()

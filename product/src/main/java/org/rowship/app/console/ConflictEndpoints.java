@@ -3,6 +3,7 @@ package org.rowship.app.console;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.rowship.operations.conflict.CollisionConstraint;
 import org.rowship.operations.conflict.Conflict;
 import org.rowship.operations.conflict.ConflictReader;
 import org.rowship.operations.conflict.MissingParent;
@@ -40,6 +41,7 @@ public final class ConflictEndpoints {
   record Detail(
       Conflict.Comparison comparison,
       List<MissingParent> missingParents,
+      List<CollisionConstraint> constraints,
       List<Conflict.ReplacedRow> otherReplacedRows) {}
 
   private ConflictEndpoints() {}
@@ -74,6 +76,7 @@ public final class ConflictEndpoints {
         comparison.conflict().kind().equals("foreign_key_violation")
             ? MissingParent.findParents(connection, comparison.conflict())
             : List.of(),
+        CollisionConstraint.findCandidates(connection, comparison.conflict()),
         reader.readOtherReplacedRows(conflictId));
   }
 }

@@ -3,6 +3,7 @@ package org.rowship.app.console;
 import java.util.List;
 import org.rowship.operations.status.LagHistory;
 import org.rowship.operations.status.NetworkStatus;
+import org.rowship.operations.status.ProblemGroup;
 import org.rowship.operations.status.StatusRequest;
 import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.Access;
@@ -17,7 +18,11 @@ public final class OverviewEndpoint {
   /** {@code afterMillis} is the time of the last history point that the page has. */
   record Request(long afterMillis) {}
 
-  record Response(NetworkStatus status, List<LagHistory.Point> history, boolean linkControls) {}
+  record Response(
+      NetworkStatus status,
+      List<ProblemGroup> problemGroups,
+      List<LagHistory.Point> history,
+      boolean linkControls) {}
 
   private OverviewEndpoint() {}
 
@@ -27,10 +32,13 @@ public final class OverviewEndpoint {
     return admin.register(
         GET,
         Access.CONSOLE,
-        request ->
-            new Response(
-                status.getStatus(StatusRequest.CONTINUOUS),
-                status.getHistory().getPointsAfter(request.afterMillis()),
-                linkControls));
+        request -> {
+          NetworkStatus network = status.getStatus(StatusRequest.CONTINUOUS);
+          return new Response(
+              network,
+              ProblemGroup.groupProblems(network.problems()),
+              status.getHistory().getPointsAfter(request.afterMillis()),
+              linkControls);
+        });
   }
 }

@@ -11,6 +11,7 @@ import org.rowship.storage.catalog.InternalTables;
 import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.SequenceModes;
 import org.rowship.storage.catalog.TableInstaller;
+import org.rowship.storage.catalog.WriterStore;
 
 /** What {@code init} and {@code join} both do to the tables of the network file. */
 final class ExistingTables {
@@ -31,11 +32,12 @@ final class ExistingTables {
     for (TableConfig table : tables) {
       Sql.update(
           connection,
-          "INSERT INTO rowship.initial_table VALUES (?, ?, ?, ?)",
+          "INSERT INTO rowship.initial_table VALUES (?, ?, ?, ?, ?::jsonb)",
           table.name(),
           table.token(),
           table.tokenCondition(),
-          table.scope().getColumnNames().toArray(String[]::new));
+          table.scope().getColumnNames().toArray(String[]::new),
+          WriterStore.encodeWriters(table.writers()));
     }
   }
 

@@ -161,8 +161,13 @@ public final class Uninstaller {
   private void requireShipped(long changeCount) throws SQLException {
     if (changeCount > 0) {
       throw new IllegalStateException(
-          "the database %s has %s unshipped edits; let its agent run until 'rowship wait' succeeds, or pass --force if it is a copy of an office that still has them"
-              .formatted(connection.getCatalog(), changeCount));
+          "the database %s has %s unshipped edits; %s, or pass --force if it is a copy of an office that still has them"
+              .formatted(
+                  connection.getCatalog(),
+                  changeCount,
+                  Sql.queryBoolean(connection, "SELECT rowship.is_retired()")
+                      ? "its office is retired, so let its agent hand them over as late edits and repeat this command. If they are refused, run 'rowship office retire' for it at the head office without --refuse-late-edits"
+                      : "let its agent run until 'rowship wait' succeeds"));
     }
   }
 

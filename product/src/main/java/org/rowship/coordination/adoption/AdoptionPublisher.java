@@ -44,6 +44,17 @@ public final class AdoptionPublisher {
   }
 
   /**
+   * Approves the rows of {@code origin}, including those that the table still has. Another history
+   * can replace them later.
+   */
+  public static void approveDisputedRows(Connection connection, long origin) throws SQLException {
+    Sql.execute(
+        connection,
+        "INSERT INTO rowship.approved_adoption VALUES (%1$s) ON CONFLICT DO NOTHING; INSERT INTO rowship.disputed_adoption VALUES (%1$s)"
+            .formatted(origin));
+  }
+
+  /**
    * Publishes the values that migrations have dropped, and returns whether any rows are approved.
    */
   public static boolean preparePublication(Connection connection) throws SQLException {
@@ -115,10 +126,12 @@ public final class AdoptionPublisher {
       Catalog catalog, int headId, List<Change> page, VersionVector networkChanges)
       throws SQLException, InterruptedException, ExecutionException {
     long origin = page.get(0).id().origin();
+    boolean isDisputed =
+        Sql.queryBoolean(connection, "SELECT ? IN (TABLE rowship.disputed_adoption)", origin);
     List<Change> changes = new ArrayList<>();
     for (StagedRows.Comparison row : rows.compareRows(catalog, page)) {
       Change change = AdoptedResolutions.convertChange(catalog, row.change());
-      if (change != null && row.outcome() != StagedRows.Outcome.EQUAL) {
+      if (change != null && (isDisputed || row.outcome() != StagedRows.Outcome.EQUAL)) {
         changes.add(change.demote(origin, change.stamp().tokenHolder() == 0 ? 0 : headId));
       }
     }

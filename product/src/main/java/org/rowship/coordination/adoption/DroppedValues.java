@@ -4,6 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rowship.core.change.Change;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
@@ -32,15 +34,25 @@ public final class DroppedValues {
   public static void saveValues(
       Connection connection, Catalog catalog, SchemaVersionStep step, int version)
       throws SQLException {
-    if (step.droppedColumns().isEmpty()) {
+    boolean isExpiry = step.expiredKeys() != null;
+    if (step.droppedColumns().isEmpty() && !isExpiry) {
       return;
     }
     SchemaVersion schemaVersion = catalog.getTable(step.tableId()).schemaVersion();
     List<String> keyNames = schemaVersion.keyColumns().stream().map(Column::name).toList();
+    List<String> droppedNames =
+        isExpiry
+            ? schemaVersion.getColumns().stream().map(Column::name).toList()
+            : step.droppedColumns();
     List<Change> page = StagedRows.readPage(connection, 0);
     while (!page.isEmpty()) {
       List<Change> rows =
-          page.stream().filter(row -> row.key().tableId() == step.tableId()).toList();
+          page.stream()
+              .filter(
+                  row ->
+                      row.key().tableId() == step.tableId()
+                          && (!isExpiry || step.expiresKey(row.key())))
+              .toList();
       ChangeRelation relation =
           new ChangeRelation(catalog.upgradeChanges(rows))
               .withStamp()
@@ -54,7 +66,11 @@ public final class DroppedValues {
           INSERT.formatted(
               selectColumns(schemaVersion.keyColumns(), "u.k", keyNames),
               relation.toSql(),
-              selectColumns(schemaVersion.valueColumns(), "u.v", step.droppedColumns())),
+              Stream.of(
+                      selectColumns(schemaVersion.keyColumns(), "u.k", droppedNames),
+                      selectColumns(schemaVersion.valueColumns(), "u.v", droppedNames))
+                  .filter(items -> !items.isEmpty())
+                  .collect(Collectors.joining(", "))),
           parameters.toArray());
       page = StagedRows.readPage(connection, page.get(page.size() - 1).id().counter());
     }

@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
-import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -15,10 +14,7 @@ import org.rowship.platform.database.WireType;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.Table;
-import org.rowship.storage.log.ChunkReader;
-import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.PostgresSegmentStore;
-import org.rowship.storage.log.SegmentStore;
 import org.rowship.storage.log.VersionVectorStore;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.StoredChanges;
@@ -40,8 +36,6 @@ public final class ReceivedRowStaging {
   private static final Set<String> RECORD_TABLES =
       Set.of("rowship.resolution", "rowship.replaced_row", "rowship.discarded_entry");
 
-  private static final int PAGE_ENTRY_COUNT = 1000;
-
   private final Connection connection;
   private final Catalog catalog;
   private final long origin;
@@ -59,7 +53,9 @@ public final class ReceivedRowStaging {
         new ReceivedRowStaging(connection, RowStaging.createOrigin(connection));
     staging.copyStoredRows(delivered);
     VersionVector excluded = delivered.union(VisibleVersionVector.readVersionVector(connection));
-    staging.copyLoggedChanges(ids -> ids.subtract(excluded));
+    staging.copyLoggedChanges(
+        new PostgresSegmentStore(connection).readChannelEnds().keySet(),
+        ids -> ids.subtract(excluded));
     Sql.update(
         connection,
         """
@@ -76,7 +72,8 @@ public final class ReceivedRowStaging {
     if (unapplied.isEmpty()) {
       return;
     }
-    new ReceivedRowStaging(connection, origin).copyLoggedChanges(unapplied::intersect);
+    new ReceivedRowStaging(connection, origin)
+        .copyLoggedChanges(unapplied.countByOffice().keySet(), unapplied::intersect);
     Sql.execute(
         connection,
         """
@@ -136,25 +133,12 @@ public final class ReceivedRowStaging {
   }
 
   /** A change is acknowledged once it is logged, which can be long before it is applied. */
-  private void copyLoggedChanges(UnaryOperator<VersionVector> selector) throws SQLException {
-    SegmentStore store = new PostgresSegmentStore(connection);
-    for (int channel : store.readChannelEnds().keySet()) {
-      List<LogEntry> entries;
-      long position = 0;
-      do {
-        entries = store.readEntries(channel, position, PAGE_ENTRY_COUNT, BlockCodec.TARGET_BYTES);
-        for (LogEntry entry : entries) {
-          VersionVector selected = selector.apply(entry.segment().getVersionVector());
-          if (!selected.isEmpty()) {
-            ChunkReader.forEachBlock(store, entry.segment(), block -> copyChanges(block, selected));
-          }
-          position = entry.end().position();
-        }
-      } while (!entries.isEmpty());
-    }
+  private void copyLoggedChanges(Set<Integer> channels, UnaryOperator<VersionVector> selector)
+      throws SQLException {
+    LoggedChanges.forEachBlock(connection, channels, selector, this::copyChanges);
   }
 
-  private void copyChanges(List<Change> block, VersionVector selected) throws SQLException {
+  private void copyChanges(List<Change> block) throws SQLException {
     Set<Integer> schemaVersionIds =
         catalog.getTables().stream()
             .filter(ReceivedRowStaging::isStaged)
@@ -164,7 +148,6 @@ public final class ReceivedRowStaging {
         new ChangeRelation(
                 catalog.upgradeChanges(block).stream()
                     .filter(change -> schemaVersionIds.contains(change.schemaVersionId()))
-                    .filter(change -> selected.contains(change.id()))
                     .toList())
             .withStamp()
             .withRowKey()

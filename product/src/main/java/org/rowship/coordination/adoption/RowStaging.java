@@ -3,8 +3,12 @@ package org.rowship.coordination.adoption;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ApplicationSettings;
@@ -15,7 +19,10 @@ import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.log.VersionVectorStore;
 import org.rowship.storage.store.Arrival;
+import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.StoredHeads;
@@ -25,6 +32,9 @@ import org.rowship.storage.store.VisibleVersionVector;
 public final class RowStaging {
   private static final String INSERT =
       "INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values) SELECT ";
+
+  /** Bounds the memory of the keys. */
+  private static final int MAX_LOOKUP_COUNT = 20_000;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -75,28 +85,78 @@ public final class RowStaging {
 
   /**
    * Copies the rows, tombstones and losers that have one of {@code ids}, and the unapplied changes
-   * among them. Returns the origin of the copies.
+   * among them. With {@code includesReplaced}, it copies the applied ones from the log too. Returns
+   * the origin of the copies.
    */
-  public static long copyUnprovenRows(Connection connection, VersionVector ids)
-      throws SQLException {
+  public static long copyUnprovenRows(
+      Connection connection, VersionVector ids, boolean includesReplaced) throws SQLException {
+    // The lock excludes migrations, which could change the columns between the statements below.
+    Sql.execute(connection, "LOCK TABLE rowship.migration_column IN ACCESS SHARE MODE");
     // It is read first, so that a change that is applied during the scan is not missed.
     VersionVector unapplied = ids.subtract(VisibleVersionVector.readVersionVector(connection));
     long origin = createOrigin(connection);
-    for (Table table : readTables(connection)) {
-      Sql.update(
-          connection,
-          """
-          INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values, unproven_origin, unproven_counter)
-          SELECT ?, edited_at, token_holder, table_id, shape_id, key, row_values, origin, counter FROM %s
-          WHERE EXISTS (SELECT FROM %s WHERE k.origin = t.origin AND k.counters @> t.counter)
-          """
-              .formatted(
-                  StoredHeads.getRelation(table.schemaVersion()),
-                  StoredChanges.getCounterRelation(ids)),
-          origin);
+    Catalog catalog = CatalogReader.readCatalog(connection);
+    List<Change> keys = readLoggedKeys(connection, catalog, ids);
+    for (Table table : catalog.getUserTables()) {
+      copyUnprovenHeads(connection, origin, table.schemaVersion(), ids, keys);
     }
-    ReceivedRowStaging.copyUnprovenChanges(connection, origin, unapplied);
+    ReceivedRowStaging.copyUnprovenChanges(connection, origin, includesReplaced ? ids : unapplied);
     return origin;
+  }
+
+  /** Returns each key of {@code ids} once, or null if the log lacks some or they are too many. */
+  private static @Nullable List<Change> readLoggedKeys(
+      Connection connection, Catalog catalog, VersionVector ids) throws SQLException {
+    if (ids.getCount() > MAX_LOOKUP_COUNT
+        || !VersionVectorStore.LOG_START.read(connection).intersect(ids).isEmpty()
+        // A repair can have delivered another history's row, whose key the log lacks.
+        || ComparisonRequests.hasRepairedRows(connection)) {
+      return null;
+    }
+    Map<RowKey, Change> keys = new HashMap<>();
+    VersionVector found =
+        LoggedChanges.forEachBlock(
+            connection,
+            ids.countByOffice().keySet(),
+            ids::intersect,
+            block ->
+                catalog
+                    .upgradeChanges(block)
+                    .forEach(
+                        change ->
+                            keys.putIfAbsent(
+                                change.key(),
+                                Change.ofKey(change.key(), change.schemaVersionId()))));
+    return found.containsAll(ids) ? List.copyOf(keys.values()) : null;
+  }
+
+  /** Scans the table if {@code keys} is null. */
+  private static void copyUnprovenHeads(
+      Connection connection,
+      long origin,
+      SchemaVersion table,
+      VersionVector ids,
+      @Nullable List<Change> keys)
+      throws SQLException {
+    String source = StoredHeads.getRelation(table);
+    Object[] parameters = {};
+    if (keys != null) {
+      ChangeRelation relation =
+          ChangeRelation.ofKeys(
+                  table, keys.stream().filter(key -> key.schemaVersionId() == table.id()).toList())
+              .withRowKey();
+      source = relation.toSql() + ", " + StoredHeads.getLookup(table);
+      parameters = relation.getParameters();
+    }
+    Sql.update(
+        connection,
+        """
+        INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values, unproven_origin, unproven_counter)
+        SELECT %s, t.edited_at, t.token_holder, t.table_id, t.shape_id, t.key, t.row_values, t.origin, t.counter FROM %s
+        WHERE EXISTS (SELECT FROM %s WHERE k.origin = t.origin AND k.counters @> t.counter)
+        """
+            .formatted(origin, source, StoredChanges.getCounterRelation(ids)),
+        parameters);
   }
 
   /** Puts back the rows of a table that stops being replicated before they are adopted. */

@@ -10,17 +10,13 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.coordination.membership.OfficeTable;
-import org.rowship.core.subset.Subscription;
-import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.OfficeDirectory;
-import org.rowship.platform.config.OfficeSettings;
-import org.rowship.platform.database.Sql;
 import org.rowship.platform.pki.Certificates;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
@@ -31,7 +27,6 @@ import org.rowship.storage.catalog.ScopeChecks;
 final class HeadEnrolmentService {
   static final Endpoint<Redemption, Enrolment> REDEEM =
       new Endpoint<>("enrolment/redeem", Redemption.class, Enrolment.class);
-  private static final Duration MAX_LIFETIME = Duration.ofDays(30);
 
   private final Replication replication;
   private final OfficeDirectory directory;
@@ -64,116 +59,49 @@ final class HeadEnrolmentService {
 
   private synchronized Invitation inviteOffice(int senderId, InvitationRequest request)
       throws IOException, GeneralSecurityException, SQLException {
-    if (request.lifetime().compareTo(Duration.ofSeconds(1)) < 0
-        || request.lifetime().compareTo(MAX_LIFETIME) > 0) {
+    InvitationRules.checkLifetime(request.lifetime());
+    Topology topology = readTopology(request.officeName());
+    boolean isNew = topology.findOffice(request.officeName()) == null;
+    Office office = InvitationRules.resolveOffice(request, topology);
+    if (isNew && !replication.hasRows()) {
       throw new IllegalArgumentException(
-          "--expires-in must be from 1s to " + MAX_LIFETIME.toDays() + "d");
-    }
-    Topology topology = replication.getTopology();
-    Office existing = topology.findOffice(request.officeName());
-    Office office =
-        existing == null
-            ? describeNewOffice(request, topology)
-            : checkExistingOffice(existing, request, topology);
-    Office parent = Registrar.checkActive(topology.findOffice(office.parentId()), "the parent");
-    if (senderId != parent.id() && senderId != replication.getOfficeId()) {
+          "the head office does not have its rows yet; try again later");
+    } else if (senderId != office.parentId() && senderId != replication.getOfficeId()) {
       throw new IllegalArgumentException(
           "only the head office or the parent %s can invite %s"
-              .formatted(parent.name(), office.name()));
-    } else if (parent.address() == null) {
-      throw new IllegalArgumentException("the parent " + parent.name() + " has no address to dial");
+              .formatted(topology.getName(office.parentId()), office.name()));
     }
     Invitation invitation =
-        registrar.createInvitation(office, parent.address(), request.lifetime());
-    if (existing == null) {
+        registrar.createInvitation(
+            office, InvitationRules.requireParentAddress(office, topology), request.lifetime());
+    if (isNew) {
       insertOffice(office);
     }
     return invitation;
   }
 
-  private static Office checkExistingOffice(
-      Office office, InvitationRequest request, Topology topology) {
-    Registrar.checkActive(office, office.name());
-    if (office.parentId() == Office.NONE) {
-      throw new IllegalArgumentException(
-          "the head office is rebuilt with 'rowship join --ca', not by invitation");
+  /** The cached topology can lack offices that were just added. */
+  private Topology readTopology(String officeName) throws SQLException {
+    Topology cached = replication.getTopology();
+    if (cached.findOffice(officeName) != null) {
+      return cached;
     }
-    String parentName = topology.getName(office.parentId());
-    if ((request.id() != null && request.id() != office.id())
-        || (request.parentName() != null && !request.parentName().equals(parentName))
-        || (request.address() != null && !request.address().equals(office.address()))) {
-      throw new IllegalArgumentException(
-          "%s exists with ID %d, parent %s and address %s; an invitation changes none of them"
-              .formatted(
-                  office.name(),
-                  office.id(),
-                  parentName,
-                  Objects.toString(office.address(), "none")));
-    } else if (request.subscription() != null
-        && !request.subscription().equals(office.subscription())) {
-      throw new IllegalArgumentException(
-          "%s has the subscription %s, which never changes; invite a new office with another ID, and retire this one"
-              .formatted(office.name(), office.subscription()));
+    List<Office> offices = new ArrayList<>(cached.offices());
+    try (Connection connection = directory.getDatabase().connect()) {
+      OfficeTable.readOffices(connection).stream()
+          .filter(office -> cached.findOffice(office.id()) == null)
+          .forEach(offices::add);
     }
-    return office;
+    return cached.withOffices(offices);
   }
 
-  private Office describeNewOffice(InvitationRequest request, Topology topology) {
-    Integer id = request.id();
-    if (id == null || request.parentName() == null) {
-      throw new IllegalArgumentException(
-          "there is no office '" + request.officeName() + "'; to add it, pass --id and --parent");
-    } else if (id < 1 || id > Office.MAX_ID) {
-      throw new IllegalArgumentException(
-          "--id must be from 1 to " + Office.MAX_ID + ", but is " + id);
-    } else if (topology.findOffice(id) != null) {
-      throw new IllegalArgumentException(
-          "--id " + id + " belongs to " + topology.getName(id) + "; IDs are never reused");
-    } else if (!replication.hasRows()) {
-      throw new IllegalArgumentException(
-          "the head office does not have its rows yet; try again later");
-    }
-    Office.checkName(request.officeName());
-    Office parent =
-        Registrar.checkActive(topology.findOffice(request.parentName()), request.parentName());
-    FallbackRules.checkParent(topology, parent);
-    String address =
-        request.address() == null
-            ? null
-            : OfficeSettings.parseAddress(request.address()).toString();
-
-    return new Office(
-        id,
-        request.officeName(),
-        parent.id(),
-        address,
-        false,
-        Objects.requireNonNullElse(request.subscription(), Subscription.NONE));
-  }
-
-  /** The topology can lag behind the table, so the statement checks the name again. */
   private void insertOffice(Office office) throws SQLException {
     try (Connection connection = directory.getDatabase().connect()) {
       if (office.isPartial()) {
         ScopeChecks.checkReleases(connection, "--subscription");
       }
       connection.setAutoCommit(false);
-      int rowCount =
-          Sql.update(
-              connection,
-              "INSERT INTO rowship.office (id, name, parent_id, address) SELECT ?, ?, ?, ? WHERE NOT EXISTS (SELECT FROM rowship.office WHERE id = ? OR name = ?)",
-              office.id(),
-              office.name(),
-              office.parentId(),
-              office.address(),
-              office.id(),
-              office.name());
-      if (rowCount == 0) {
-        throw new IllegalArgumentException(
-            "an office with ID %d or name %s has just been added"
-                .formatted(office.id(), office.name()));
-      }
-      OfficeTable.insertSubscription(connection, office);
+      OfficeTable.insertOffice(connection, office);
       connection.commit();
     }
   }

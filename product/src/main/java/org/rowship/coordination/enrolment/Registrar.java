@@ -74,12 +74,8 @@ final class Registrar {
       String officeName, BigInteger serialNumber, byte[] publicKey)
       throws IOException, GeneralSecurityException {
     Office office = checkActive(topology.get().findOffice(officeName), officeName);
-    Path file = getInvitationFile(office.id());
-    StoredInvitation stored =
-        Files.exists(file) ? Json.decode(Files.readAllBytes(file), StoredInvitation.class) : null;
-    if (stored == null
-        || stored.format() != FORMAT_VERSION
-        || !stored.serialNumber().equals(serialNumber)) {
+    StoredInvitation stored = readInvitation(authorityDirectory, office.id());
+    if (stored == null || !stored.serialNumber().equals(serialNumber)) {
       throw createRefusal(office, "is unknown or was replaced by a newer one");
     } else if (stored.redeemedKey() != null && !Arrays.equals(stored.redeemedKey(), publicKey)) {
       throw createRefusal(office, "has already been used");
@@ -138,10 +134,19 @@ final class Registrar {
   }
 
   private void writeInvitation(int officeId, StoredInvitation invitation) throws IOException {
-    PrivateFiles.writeBytes(getInvitationFile(officeId), Json.encode(invitation));
+    PrivateFiles.writeBytes(
+        getInvitationFile(authorityDirectory, officeId), Json.encode(invitation));
   }
 
-  private Path getInvitationFile(int officeId) {
+  static @Nullable StoredInvitation readInvitation(Path authorityDirectory, int officeId)
+      throws IOException {
+    Path file = getInvitationFile(authorityDirectory, officeId);
+    StoredInvitation stored =
+        Files.exists(file) ? Json.decode(Files.readAllBytes(file), StoredInvitation.class) : null;
+    return stored != null && stored.format() == FORMAT_VERSION ? stored : null;
+  }
+
+  private static Path getInvitationFile(Path authorityDirectory, int officeId) {
     return authorityDirectory.resolve("invitations").resolve(officeId + ".json");
   }
 }

@@ -21,9 +21,11 @@ import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.SequenceModes;
 import org.rowship.storage.catalog.TableEntry;
+import org.rowship.storage.catalog.WriterStore;
 
 /**
  * What an office needs to start with the network's current schema instead of replaying its
@@ -58,8 +60,10 @@ public record SchemaTemplate(
       Sql.execute(connection, "LOCK TABLE rowship.migration_column IN ACCESS SHARE MODE");
       if (includesDump
           && (!LocalState.hasRows(connection)
+              || MigrationProgress.hasDetachedPartition(connection)
               || Sql.queryBoolean(
-                  connection, "SELECT EXISTS (TABLE rowship.deferred_constraint)"))) {
+                  connection,
+                  "SELECT EXISTS (TABLE rowship.deferred_constraint) OR EXISTS (TABLE rowship.index_build)"))) {
         throw new IllegalStateException(
             office.getSettings().name()
                 + " lacks its first copy or part of a migration; try again later");
@@ -77,13 +81,14 @@ public record SchemaTemplate(
       return new SchemaTemplate(
           Sql.query(
               connection,
-              "SELECT name, token, token_condition, scope FROM rowship.initial_table ORDER BY 1",
+              "SELECT name, token, token_condition, scope, writers::text FROM rowship.initial_table ORDER BY 1",
               row ->
                   new TableConfig(
                       row.getString(1),
                       row.getBoolean(2),
                       row.getString(3),
-                      ScopeConfig.of(Sql.getStrings(row, 4)))),
+                      ScopeConfig.of(Sql.getStrings(row, 4)),
+                      WriterStore.decodeWriters(row.getString(5)))),
           tables,
           history,
           description,

@@ -5,10 +5,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -17,6 +16,7 @@ import org.rowship.coordination.adoption.DemotedRank;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.delta.DeltaReceiver;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.segment.SnapshotRole;
@@ -24,15 +24,18 @@ import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Promotions;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DerivedIds;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.config.Json;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkListener;
 import org.rowship.platform.task.Deadline;
+import org.rowship.platform.task.Signal;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.replication.ship.LocalOffice;
 import org.rowship.storage.catalog.Catalog;
@@ -50,13 +53,15 @@ public final class LateEditSession implements LinkListener {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_INBOX_BYTES = 48 << 20;
+  private static final int COLUMN_NAMES_FORMAT = 4;
 
   private final LocalOffice local;
   private final ConnectionPool pool;
   private final Link link;
   private final Supplier<Topology> topology;
   private final DemotedChanges demoted;
-  private final BlockingQueue<byte[]> inbox = new LinkedBlockingQueue<>();
+  private final Queue<byte[]> inbox = new ConcurrentLinkedQueue<>();
+  private final Signal signal = new Signal();
   private final AtomicLong inboxBytes = new AtomicLong();
   private volatile boolean isClosed;
   private Deadline idleDeadline = Deadline.after(IDLE_TIMEOUT);
@@ -64,6 +69,10 @@ public final class LateEditSession implements LinkListener {
   private final LossProbe lossProbe;
   private final LateEditOrder order = new LateEditOrder();
   private final LateEditSnapshot snapshot = new LateEditSnapshot();
+  private final FrameDecompressor decompressor = new FrameDecompressor();
+  private final DeltaReceiver<Integer> deltas;
+  private final UnacceptedEdits unaccepted;
+  private boolean peerHasColumnNames;
 
   /** The peer's changes of active offices that those have lost. */
   private VersionVector lostChanges = VersionVector.EMPTY;
@@ -84,6 +93,7 @@ public final class LateEditSession implements LinkListener {
       ConnectionPool pool,
       Link link,
       Supplier<Topology> topology,
+      Supplier<Promotions> promotions,
       LossProbe lossProbe) {
     this.lossProbe = lossProbe;
     this.pool = pool;
@@ -91,6 +101,8 @@ public final class LateEditSession implements LinkListener {
     this.link = link;
     this.topology = topology;
     demoted = new DemotedChanges(ChangeId.getOfficeId(local.origin()), local.writer());
+    deltas = new DeltaReceiver<>(local.deltas(), this::sendMessage, signal::notifyWaiter);
+    unaccepted = new UnacceptedEdits(link.getPeerId(), pool, local.catalogs(), promotions);
   }
 
   @Override
@@ -100,6 +112,7 @@ public final class LateEditSession implements LinkListener {
           "the peer has sent more than " + MAX_INBOX_BYTES + " unacknowledged bytes");
     }
     inbox.add(frame);
+    signal.notifyWaiter();
   }
 
   @Override
@@ -109,19 +122,21 @@ public final class LateEditSession implements LinkListener {
 
   /** Runs until the link closes. An idle link is closed, so that the peer reports the reason. */
   public void run() throws SQLException, InterruptedException, ExecutionException {
-    Map<Long, Integer> chunkCounts = local.log().getStore().readChunkCounts(demoted.officeId());
-    chunkCounts.forEach(snapshot::recordChunkCount);
-    stated = addOriginals(subtractClosed(local.log().getLogged()));
-    sendMessage(new Message.Hello(local.origin(), local.applied().hasRows(), stated, chunkCounts));
-    try (FrameDecompressor decompressor = new FrameDecompressor()) {
+    try (decompressor;
+        deltas) {
+      Map<Long, Integer> chunkCounts = local.log().getStore().readChunkCounts(demoted.officeId());
+      chunkCounts.forEach(snapshot::recordChunkCount);
+      stated = addOriginals(subtractClosed(local.log().getLogged()));
       sendMessage(
-          new Message.Routed(
-              demoted.officeId(), link.getPeerId(), 0, ParentFinder.RETIRED_TOPIC, new byte[0]));
+          new Message.Hello(local.origin(), local.applied().hasRows(), stated, chunkCounts));
+      sendRouted(ParentFinder.RETIRED_TOPIC, new byte[0]);
       long frameCount = 0;
       while (!isClosed && !idleDeadline.isExpired()) {
-        byte[] frame = inbox.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        if (frame != null && handleFrame(frame, decompressor)) {
-          sendMessage(new Message.Acknowledgement(++frameCount, 0));
+        receiveFrame();
+        for (DeltaReceiver.ExpandedFrame<Integer> next; (next = deltas.pollFrame()) != null; ) {
+          if (handleFrame(next.messages(), next.tag())) {
+            sendMessage(new Message.Acknowledgement(++frameCount, 0));
+          }
         }
         if (reportDeadline.isExpired()) {
           reportFlushedChanges();
@@ -135,13 +150,25 @@ public final class LateEditSession implements LinkListener {
     }
   }
 
+  private void receiveFrame() throws InterruptedException {
+    if (inbox.isEmpty()) {
+      signal.await(POLL_INTERVAL);
+    }
+    byte[] frame = inbox.poll();
+    if (frame != null) {
+      List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
+      messages.forEach(unaccepted::handleMessage);
+      deltas.addFrame(messages, frame.length);
+    }
+  }
+
   /** Returns whether the frame needs an acknowledgement. */
-  private boolean handleFrame(byte[] frame, FrameDecompressor decompressor)
+  private boolean handleFrame(List<Message> messages, int byteCount)
       throws SQLException, InterruptedException, ExecutionException {
-    List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
     for (Message message : messages) {
       if (message instanceof Message.Hello hello) {
         peerLogged = hello.logged();
+        peerHasColumnNames = hello.hasFormat(COLUMN_NAMES_FORMAT);
         findLostChanges();
       } else if (message instanceof Message.SnapshotOffer offer) {
         answerOffer(offer.withheld());
@@ -160,7 +187,7 @@ public final class LateEditSession implements LinkListener {
     if (header != null) {
       acceptSnapshot(header);
     }
-    inboxBytes.addAndGet(-frame.length);
+    inboxBytes.addAndGet(-byteCount);
     return !(messages.get(0) instanceof Message.Acknowledgement);
   }
 
@@ -306,11 +333,14 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** Drops changes of internal tables, through which a retired office could change the network. */
-  private List<Change> demoteChanges(long demotedOrigin, List<Change> changes) throws SQLException {
+  private List<Change> demoteChanges(long demotedOrigin, List<Change> changes)
+      throws SQLException, InterruptedException {
+    List<Change> knownChanges =
+        unaccepted.saveUnknownChanges(
+            changes.stream().filter(this::isUserTable).toList(), this::requestNames);
     Catalog catalog = local.catalogs().get();
     List<Change> demotedChanges =
-        changes.stream()
-            .filter(change -> isUserTable(catalog, change))
+        knownChanges.stream()
             .map(order::dateAfterBase)
             .map(
                 change ->
@@ -324,32 +354,33 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** Includes a removed table, whose changes reach {@code rowship.discarded_value} when applied. */
-  private static boolean isUserTable(Catalog catalog, Change change) {
-    int tableId = change.key().tableId();
-    Table table = catalog.findTable(tableId);
-    if (table == null && change.isLink()) {
-      // It has no values, and no schema version by which a receiver would recognize the removal.
-      return false;
-    } else if (table == null && !catalog.isRemoved(change)) {
-      throw new LinkException(
-          "a late edit is for table ID " + tableId + ", whose migration has not run here yet");
-    }
-    if (table != null
-        && !table.isInternal()
-        && !change.isLink()
-        && !catalog.knowsSchemaVersion(change)) {
-      throw new LinkException(
-          "a late edit of " + table.name() + " follows a migration that has not run here");
-    }
-    return table == null || !table.isInternal();
+  private boolean isUserTable(Change change) {
+    Table table = local.catalogs().get().findTable(change.key().tableId());
+    // A link has no values, and no schema version by which a receiver would recognize a removal.
+    return table == null ? !change.isLink() : !table.isInternal();
   }
 
-  /** States each demoted change under its original ID too, so that it is not sent again. */
+  /** Later frames wait in {@link #deltas} meanwhile. An earlier release does not answer. */
+  private void requestNames(int schemaVersionId) throws InterruptedException {
+    Deadline deadline = Deadline.after(IDLE_TIMEOUT);
+    Deadline nextRequest = Deadline.now();
+    while (peerHasColumnNames && !unaccepted.hasNames(schemaVersionId)) {
+      if (isClosed || deadline.isExpired()) {
+        throw new LinkException("the peer has not described schema version " + schemaVersionId);
+      } else if (nextRequest.isExpired()) {
+        sendRouted(UnacceptedEdits.REQUEST_TOPIC, Json.encode(schemaVersionId));
+        nextRequest = Deadline.after(REPORT_INTERVAL);
+      }
+      receiveFrame();
+    }
+  }
+
   /** Removes the counters that a row recovery has closed without their changes. */
   private VersionVector subtractClosed(VersionVector logged) throws SQLException {
     return logged.subtract(pool.call(ClosedChanges::readChanges));
   }
 
+  /** States each demoted change under its original ID too, so that it is not sent again. */
   private VersionVector addOriginals(VersionVector logged) {
     return logged.union(DerivedIds.deriveIds(logged.filterOrigins(this::isRetired)));
   }
@@ -357,6 +388,10 @@ public final class LateEditSession implements LinkListener {
   private boolean isRetired(long origin) {
     Office office = topology.get().findOffice(ChangeId.getOfficeId(origin));
     return office != null && office.retired();
+  }
+
+  private void sendRouted(String topic, byte[] body) {
+    sendMessage(new Message.Routed(demoted.officeId(), link.getPeerId(), 0, topic, body));
   }
 
   private void sendMessage(Message message) {

@@ -6,11 +6,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.FallbackRow;
 import org.rowship.core.topology.FallbackRules;
+import org.rowship.core.topology.Fallbacks;
 import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.ScopeChecks;
 import org.rowship.storage.catalog.Table;
 
 /** Makes one change to {@code rowship.office}. The head office's database serializes them. */
@@ -52,6 +54,30 @@ public final class MembershipEditor {
           "run this command at the head office, " + topology.getHead().name());
     }
     OfficeTable.checkNotReplaced(connection);
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Adds {@code offices} with their rows of {@code fallbacks}. The caller has checked both. */
+  public void addOffices(List<Office> offices, Fallbacks fallbacks) throws SQLException {
+    List<FallbackRow> rows =
+        fallbacks.getRows().stream()
+            .filter(row -> offices.stream().anyMatch(office -> office.id() == row.officeId()))
+            .toList();
+    // An added office counts as outdated, so the releases are checked first.
+    if (!rows.isEmpty()) {
+      checkFallbackReleases();
+    }
+    if (offices.stream().anyMatch(Office::isPartial)) {
+      ScopeChecks.checkReleases(connection, "a subscription");
+    }
+    for (Office office : offices) {
+      OfficeTable.insertOffice(connection, office);
+    }
+    FallbackTable.insertRows(connection, rows);
+    endTransaction();
   }
 
   public Move moveOffice(String officeName, String parentName) throws SQLException {
@@ -133,13 +159,17 @@ public final class MembershipEditor {
     endTransaction();
   }
 
-  private FallbackChange storeFallbackRow(FallbackRow row) throws SQLException {
+  private void checkFallbackReleases() throws SQLException {
     List<String> outdatedNames = FallbackTable.readOutdatedOffices(connection);
     if (!outdatedNames.isEmpty()) {
       throw new IllegalArgumentException(
           "fallbacks need release 0.4.0 at every office; upgrade, join or retire "
               + String.join(", ", outdatedNames));
     }
+  }
+
+  private FallbackChange storeFallbackRow(FallbackRow row) throws SQLException {
+    checkFallbackReleases();
     int officeId = row.officeId();
     FallbackTable.insertRows(
         connection,

@@ -85,6 +85,26 @@ public final class OfficeTable {
         Subscription.of(Sql.getStrings(row, 6)));
   }
 
+  /** Adds {@code office} in the open transaction, unless its ID or its name is in use. */
+  public static void insertOffice(Connection connection, Office office) throws SQLException {
+    int rowCount =
+        Sql.update(
+            connection,
+            "INSERT INTO rowship.office (id, name, parent_id, address) SELECT ?, ?, ?, ? WHERE NOT EXISTS (SELECT FROM rowship.office WHERE id = ? OR name = ?)",
+            office.id(),
+            office.name(),
+            office.parentId(),
+            office.address(),
+            office.id(),
+            office.name());
+    if (rowCount == 0) {
+      throw new IllegalArgumentException(
+          "an office with ID %d or name %s has just been added"
+              .formatted(office.id(), office.name()));
+    }
+    insertSubscription(connection, office);
+  }
+
   /** It must share a transaction with the insert of the office's own row. */
   public static void insertSubscription(Connection connection, Office office) throws SQLException {
     if (office.isPartial()) {

@@ -3,10 +3,10 @@ package org.rowship.coordination.membership;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.rowship.core.route.RouteStatus;
 import org.rowship.core.topology.MembershipState;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.ParentSearch;
@@ -25,8 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link ParentSearch} while the head office is unreachable. The known parent is dialed
- * all the while. An office with a working fallback rarely searches: the head office is then down,
- * or the fallback delivers the move.
+ * all the while. While fallbacks connect the other offices, only their root searches, and the route
+ * delivers what it finds. The others keep a rare search, for a move away from hubs that are all cut
+ * off for good.
  */
 public final class ParentFinder {
   public static final Endpoint<Boolean, Boolean> PING =
@@ -41,6 +42,12 @@ public final class ParentFinder {
   private static final Duration PING_INTERVAL = Duration.ofSeconds(30);
   private static final Duration INTERVAL_WITH_FALLBACK = Duration.ofMinutes(5);
   private static final int MAX_INTERVAL_FACTOR = 10;
+
+  /**
+   * Each search costs each parent a TLS handshake. With this interval for each office, a parent has
+   * about seven a second, even if all offices search.
+   */
+  private static final Duration INTERVAL_PER_OFFICE = Duration.ofMillis(150);
 
   private final Replication replication;
   private final Rpc rpc;
@@ -88,10 +95,11 @@ public final class ParentFinder {
   public void run() throws InterruptedException {
     Deadline nextSearch = Deadline.after(INTERVAL_WITH_FALLBACK);
     while (replication.getParentId() != Office.NONE) {
-      Thread.sleep(MIN_INTERVAL.toMillis() * Math.min(MAX_INTERVAL_FACTOR, 1 + searchCount / 10));
+      Thread.sleep(getIntervalMillis());
       if (isHeadReachable()) {
         searchCount = 0;
-      } else if (hasWorkingFallback() && !nextSearch.isExpired()) {
+      } else if (replication.getRouteStatus().canRelyOnRoute(config.officeId())
+          && !nextSearch.isExpired()) {
         continue;
       } else {
         searchParent();
@@ -100,10 +108,13 @@ public final class ParentFinder {
     }
   }
 
-  private boolean hasWorkingFallback() {
-    return replication.getRouteStatus().candidates().stream()
-        .skip(1)
-        .anyMatch(fallback -> fallback.state() == RouteStatus.State.READY);
+  /** The random part spreads the searches of offices that have lost their parent together. */
+  private long getIntervalMillis() {
+    long networkMillis =
+        INTERVAL_PER_OFFICE.toMillis() * replication.getTopology().getActiveOffices().size();
+    return Math.max(
+        MIN_INTERVAL.toMillis() * Math.min(MAX_INTERVAL_FACTOR, 1 + searchCount / 10),
+        networkMillis / 2 + ThreadLocalRandom.current().nextLong(networkMillis + 1));
   }
 
   private boolean isHeadReachable() throws InterruptedException {

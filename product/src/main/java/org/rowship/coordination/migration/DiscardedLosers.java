@@ -4,7 +4,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
@@ -92,6 +94,27 @@ final class DiscardedLosers {
         version,
         table.schemaVersion(),
         LOSERS.formatted("SELECT losing_row", table.id(), IS_OWN + " OR is_head"));
+  }
+
+  /**
+   * Saves this office's own losers of {@code keyImages}, and its descendants' open ones. The caller
+   * has the replica role.
+   */
+  static void saveRowsOfKeys(
+      Connection connection, int version, SchemaVersion table, BinaryArray keyImages)
+      throws SQLException {
+    String condition =
+        "e.key IN (SELECT unnest(?)) AND (%s OR is_head AND origin >> 48 IN (%s))"
+            .formatted(IS_OWN, DiscardedValues.SUBTREE_IDS);
+    Sql.execute(connection, "SET LOCAL session_replication_role = origin");
+    DiscardedEntries.insertEntries(
+        connection,
+        version,
+        table,
+        LOSERS.formatted("SELECT coalesce(losing_row, 'null')", table.tableId(), condition),
+        keyImages,
+        LocalState.readOfficeId(connection));
+    Sql.execute(connection, "SET LOCAL session_replication_role = replica");
   }
 
   private static void insertColumns(

@@ -3,9 +3,13 @@ package org.rowship.coordination.migration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Column;
@@ -25,7 +29,7 @@ import org.rowship.storage.store.StoredChanges;
  * values and its descendants', since those may be retired or lose their disks.
  */
 final class DiscardedValues {
-  private static final String SUBTREE_IDS =
+  static final String SUBTREE_IDS =
       """
       WITH RECURSIVE subtree (id) AS (SELECT ?::int UNION SELECT o.id FROM subtree s JOIN rowship.office o ON o.parent_id = s.id)
       TABLE subtree""";
@@ -38,15 +42,31 @@ final class DiscardedValues {
     for (SchemaVersionStep step : migration.steps()) {
       if (!step.droppedColumns().isEmpty()) {
         Table table = catalog.getTable(step.tableId());
-        saveColumns(connection, migration, table, step.droppedColumns(), officeId);
+        saveColumns(connection, migration, table, table.name(), step.droppedColumns(), officeId);
         DiscardedLosers.saveUnseenColumns(connection, migration, table, step.droppedColumns());
       }
     }
     for (Table table : migration.change().findRemovedTables(connection, catalog)) {
-      List<String> names = table.schemaVersion().getColumns().stream().map(Column::name).toList();
-      saveColumns(connection, migration, table, names, officeId);
-      saveDeletes(connection, migration, table, officeId);
+      saveRows(connection, migration, table, table.name(), officeId);
+      saveDeletes(connection, migration, table, key -> true, officeId);
     }
+  }
+
+  /** Returns whether this office would save the values of one of {@code changes}. */
+  static boolean hasOwnChanges(Connection connection, VersionVector changes, int officeId)
+      throws SQLException {
+    List<Integer> officeIds = Sql.queryInts(connection, SUBTREE_IDS, officeId);
+    return !changes
+        .filterOrigins(origin -> officeIds.contains(ChangeId.getOfficeId(origin)))
+        .isEmpty();
+  }
+
+  /** {@code relationName} is {@code table} or a partition that was detached from it. */
+  static void saveRows(
+      Connection connection, Migration migration, Table table, String relationName, int officeId)
+      throws SQLException {
+    List<String> names = table.schemaVersion().getColumns().stream().map(Column::name).toList();
+    saveColumns(connection, migration, table, relationName, names, officeId);
   }
 
   /** Records what {@code LateValues} needs for the changes that arrive after the migration. */
@@ -56,6 +76,8 @@ final class DiscardedValues {
       if (!step.droppedColumns().isEmpty()) {
         recordColumns(
             connection, migration, catalog.getTable(step.tableId()), step.droppedColumns());
+      } else if (step.expiredKeys() != null) {
+        recordColumns(connection, migration, catalog.getTable(step.tableId()), null);
       }
     }
     for (Table table : migration.change().findRemovedTables(connection, catalog)) {
@@ -79,8 +101,13 @@ final class DiscardedValues {
             migration.headVersionVector()));
   }
 
-  private static void saveDeletes(
-      Connection connection, Migration migration, Table table, int officeId) throws SQLException {
+  static void saveDeletes(
+      Connection connection,
+      Migration migration,
+      Table table,
+      Predicate<RowKey> isDiscarded,
+      int officeId)
+      throws SQLException {
     SchemaVersion schemaVersion = table.schemaVersion();
     Sql.forEachRow(
         connection,
@@ -93,7 +120,7 @@ final class DiscardedValues {
                     migration.headVersionVector(), "t.origin", "t.counter")),
         row -> {
           Change change = StoredChanges.readChange(row);
-          if (change.isDelete()) {
+          if (change.isDelete() && !change.isNeverEdited() && isDiscarded.test(change.key())) {
             ChangeRelation relation =
                 new ChangeRelation(List.of(change))
                     .withStamp()
@@ -111,10 +138,15 @@ final class DiscardedValues {
   }
 
   private static void saveColumns(
-      Connection connection, Migration migration, Table table, List<String> names, int officeId)
+      Connection connection,
+      Migration migration,
+      Table table,
+      String relationName,
+      List<String> names,
+      int officeId)
       throws SQLException {
     // The lock keeps applications from saving further values before the column is dropped.
-    Sql.execute(connection, "LOCK TABLE " + table.name());
+    Sql.execute(connection, "LOCK TABLE " + relationName);
     String values =
         names.stream()
             .map(
@@ -136,7 +168,7 @@ final class DiscardedValues {
             .formatted(
                 table.schemaVersion().joinKeyColumns("t.%s", ", "),
                 values,
-                table.name(),
+                relationName,
                 SUBTREE_IDS,
                 hasValue,
                 StoredChanges.getUnknownCondition(

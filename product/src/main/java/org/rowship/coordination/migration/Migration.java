@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.expiry.ExpiredKeys;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.SchemaVersionStep;
 
@@ -18,7 +20,7 @@ import org.rowship.storage.catalog.SchemaVersionStep;
  * @param steps the effect at the head office, which each office must reproduce
  * @param headVersionVector the changes that the head office had applied or saved
  * @param addsConstraints whether changes in {@code headVersionVector} must be applied first, since
- *     they may violate its constraints or belong to a table that it removes
+ *     they may violate its constraints or belong to a table or partition that it removes
  * @param runningOrigins see {@link FirstRunProof}; null if an office before format 4 issued or
  *     relayed the migration
  * @param removedDigests by table ID, see {@link RemovedRows}; null in the same case
@@ -49,6 +51,14 @@ public record Migration(
       }
     }
     return null;
+  }
+
+  @Nullable ExpiredKeys findExpiredKeys() {
+    return steps.stream()
+        .map(SchemaVersionStep::expiredKeys)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   @Nullable String findRemovedDigest(int tableId) {

@@ -1,5 +1,6 @@
 package org.rowship.coordination.migration;
 
+import com.google.common.base.Throwables;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.MigrationProgress;
+import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.catalog.ScopeChecks;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
@@ -54,11 +56,20 @@ public final class MigrationIssuer {
     void check(Connection connection, SchemaChange change, Catalog catalog) throws SQLException;
   }
 
+  @FunctionalInterface
+  private interface Attempt {
+    Report run(Connection connection, LockBackoff backoff) throws SQLException;
+  }
+
   /** The checks that an administrator has waived, and whether to roll back. */
   public record Options(boolean isDryRun, boolean allowsConstraints, boolean assumesCurrent) {}
 
   /** The outcome. After a dry run, {@code version} is the one that the migration would have. */
   public record Report(int version, String description, boolean committed, List<String> warnings) {}
+
+  /** {@code activation} replaces the script here. {@code earlierObstacles} precede the build. */
+  private record BuiltIndex(
+      HeadIndexBuild build, String activation, List<String> earlierObstacles) {}
 
   public MigrationIssuer(OfficeDirectory office, Options options) {
     this(office, options, TableDrain::checkCommand);
@@ -76,19 +87,112 @@ public final class MigrationIssuer {
       checkHeadOffice(connection);
       waitUntilCurrent(connection);
       ApplicationSettings settings = ApplicationSettings.readDefaults(connection);
-      return retryMigration(
-          connection, change.withTimeZone(settings.timeZone()).withDateStyle(settings.dateStyle()));
+      List<SchemaChange> parts =
+          ScriptParts.splitChange(change).stream()
+              .map(
+                  part ->
+                      part.withTimeZone(settings.timeZone()).withDateStyle(settings.dateStyle()))
+              .toList();
+      return issueParts(connection, parts);
     }
   }
 
-  private Report retryMigration(Connection monitor, SchemaChange change)
+  private Report issueParts(Connection connection, List<SchemaChange> parts)
+      throws SQLException, InterruptedException {
+    List<String> warnings = new ArrayList<>();
+    int count = ScriptParts.countIssuedParts(connection, parts);
+    if (count > 0) {
+      warnings.add(
+          "skipped the first %d of the file's %d migrations, which an earlier command has committed"
+              .formatted(count, parts.size()));
+    }
+    while (true) {
+      Report report;
+      try {
+        report = issuePart(connection, parts.get(count));
+      } catch (SQLException | IllegalArgumentException | IllegalStateException e) {
+        if (count == 0) {
+          throw e;
+        }
+        throw new IllegalStateException(
+            "%s\nThe first %d of the file's %d migrations stay committed. The same command skips them while their text is unchanged."
+                .formatted(e.getMessage(), count, parts.size()),
+            e);
+      }
+      warnings.addAll(report.warnings());
+      if (++count < parts.size() && options.isDryRun()) {
+        warnings.add(
+            "CREATE INDEX CONCURRENTLY splits the file into %d migrations, and a dry run checks only the next one"
+                .formatted(parts.size()));
+      }
+      if (count == parts.size() || options.isDryRun()) {
+        return new Report(report.version(), report.description(), report.committed(), warnings);
+      }
+    }
+  }
+
+  private Report issuePart(Connection monitor, SchemaChange change)
+      throws SQLException, InterruptedException {
+    int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
+    ConcurrentIndex index = ConcurrentIndex.parseScript(change.script());
+    if (index == null) {
+      return retryMigration(monitor, change, id, null);
+    }
+    checkEarlierMigrations(monitor);
+    try (Connection connection = office.getDatabase().connect()) {
+      HeadIndexBuild build = new HeadIndexBuild(connection, index, change, id);
+      if (options.isDryRun()) {
+        build.checkRows();
+        return new Report(
+            MigrationStore.readLastVersion(monitor) + 1, change.description(), false, List.of());
+      }
+      SchemaChange stored = change.withScript(build.formatScript());
+      List<String> obstacles = findObstacles(monitor, predictTableIds(monitor, stored));
+      String activation = build.buildIndex();
+      try {
+        return retryMigration(monitor, stored, id, new BuiltIndex(build, activation, obstacles));
+      } catch (SQLException | RuntimeException e) {
+        build.dropTemporaryIndex();
+        throw e;
+      }
+    }
+  }
+
+  private Report retryMigration(
+      Connection monitor, SchemaChange change, int id, @Nullable BuiltIndex index)
       throws SQLException, InterruptedException {
     // Loading the JSON library takes longer than most migrations, so it precedes the locks.
     Json.encode(change);
+    Report report =
+        retryAttempt(
+            monitor, (attempt, backoff) -> tryMigration(attempt, change, id, index, backoff));
+    return report.committed() && change.expiry() != null ? completeExpiry(monitor, report) : report;
+  }
+
+  /** See {@link DetachedPartition}. After a failure, the agent does this within a minute. */
+  private Report completeExpiry(Connection monitor, Report report) throws InterruptedException {
+    try {
+      return retryAttempt(
+          monitor,
+          (connection, backoff) -> {
+            new MigrationTransaction(connection, office.getOfficeId(), backoff).completeExpiry();
+            connection.commit();
+            return report;
+          });
+    } catch (SQLException | IllegalStateException e) {
+      String warning =
+          "the partition is detached, and the agent completes its expiry at this office later: "
+              + Throwables.getRootCause(e).getMessage();
+      return new Report(report.version(), report.description(), true, List.of(warning));
+    }
+  }
+
+  private Report retryAttempt(Connection monitor, Attempt attempt)
+      throws SQLException, InterruptedException {
     LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
     for (Deadline deadline = Deadline.after(LOCK_TIMEOUT); ; backoff.waitForRetry(monitor)) {
       try (Connection connection = office.getDatabase().connect()) {
-        return tryMigration(connection, change, backoff);
+        return attempt.run(connection, backoff);
       } catch (SQLException e) {
         if (!SqlStates.isLockFailure(e)) {
           throw e;
@@ -102,32 +206,41 @@ public final class MigrationIssuer {
     }
   }
 
-  private Report tryMigration(Connection connection, SchemaChange change, LockBackoff backoff)
+  private Report tryMigration(
+      Connection connection,
+      SchemaChange change,
+      int id,
+      @Nullable BuiltIndex index,
+      LockBackoff backoff)
       throws SQLException {
     MigrationTransaction transaction =
         new MigrationTransaction(connection, office.getOfficeId(), backoff);
-    MigrationProgress progress = MigrationProgress.read(connection);
-    if (progress.minApplied() < progress.maxReceived()) {
-      throw new IllegalStateException(
-          "this office has not finished the earlier migrations; see 'rowship schema list'");
+    checkEarlierMigrations(connection);
+    if (index != null) {
+      index.build().checkLaterMigrations(connection);
     }
     precondition.check(connection, change, transaction.getCatalog());
+    if (change.writerChange() != null
+        || change.addedTables().stream().anyMatch(table -> !table.writers().admitsAll())) {
+      OfficeReleases.requireFormat4(connection, "a list of writers");
+    }
     Map<Integer, String> removedDigests =
         options.isDryRun()
             ? Map.of()
             : RemovedRows.lockAndDigest(
                 connection, change.findRemovedTables(connection, transaction.getCatalog()));
     int version = MigrationStore.readLastVersion(connection) + 1;
-    int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
-    // Dynamic SQL need not name its tables.
-    boolean namesItsTables =
-        change.addedTables().isEmpty() && !change.script().matches("(?is).*\\bEXECUTE\\b.*");
-    List<Integer> tableIds =
-        namesItsTables ? AlteredTables.predictIds(connection, change.script()) : null;
-    List<String> earlierObstacles = findObstacles(connection, tableIds);
+    List<Integer> tableIds = predictTableIds(connection, change);
+    List<String> earlierObstacles =
+        index == null ? findObstacles(connection, tableIds) : index.earlierObstacles();
     ScopeChecks.checkAddedTables(connection, change.addedTables());
     MigrationTransaction.Effect effect =
-        transaction.issueChange(change, version, id, options.allowsConstraints());
+        transaction.issueChange(
+            change,
+            index == null ? null : index.activation(),
+            version,
+            id,
+            options.allowsConstraints());
     for (Table table : transaction.finishChange()) {
       TableInstaller.checkValidated(connection, table.name());
     }
@@ -146,7 +259,9 @@ public final class MigrationIssuer {
             effect.change(),
             effect.steps(),
             effect.seen(),
-            options.allowsConstraints() || !change.removedTables().isEmpty(),
+            options.allowsConstraints()
+                || !change.removedTables().isEmpty()
+                || change.expiry() != null,
             change.addedTables().isEmpty()
                 ? Set.of()
                 : MigrationStore.readRunningOrigins(connection),
@@ -168,6 +283,23 @@ public final class MigrationIssuer {
       connection.commit();
     }
     return new Report(version, change.description(), !options.isDryRun(), warnings);
+  }
+
+  private static void checkEarlierMigrations(Connection connection) throws SQLException {
+    MigrationProgress progress = MigrationProgress.read(connection);
+    if (progress.minApplied() < progress.maxReceived()) {
+      throw new IllegalStateException(
+          "this office has not finished the earlier migrations; see 'rowship schema list'");
+    }
+  }
+
+  /** Returns null if {@code change} can concern any table. */
+  private static @Nullable List<Integer> predictTableIds(Connection connection, SchemaChange change)
+      throws SQLException {
+    // Dynamic SQL need not name its tables.
+    boolean namesItsTables =
+        change.addedTables().isEmpty() && !change.script().matches("(?is).*\\bEXECUTE\\b.*");
+    return namesItsTables ? AlteredTables.predictIds(connection, change.script()) : null;
   }
 
   private static List<String> findObstacles(Connection connection, @Nullable List<Integer> tableIds)

@@ -22,6 +22,7 @@ import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.storage.catalog.LockBackoff;
+import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.catalog.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,7 @@ public final class MigrationService {
   private final FirstRunProof firstRunProof;
   private final RemovedRowExchange removedRows;
   private final TaskGroup tasks;
+  private final IndexBuildService indexBuilds;
 
   /** Whether the last attempt that got its locks failed for rows that a change can correct. */
   private boolean hasViolatingRows;
@@ -87,12 +89,21 @@ public final class MigrationService {
     this.pool = pool;
     this.replication = replication;
     this.tasks = tasks;
+    indexBuilds =
+        new IndexBuildService(
+            database,
+            pool,
+            tasks,
+            replication.getOfficeId(),
+            this::awaitsSnapshot,
+            isMergeFinishing);
   }
 
   public void start(Rpc rpc, JobScheduler scheduler, MigrationRecovery recovery) {
     Signal arrival = new Signal();
     MigrationExchange exchange = new MigrationExchange(replication, rpc, arrival::notifyWaiter);
     exchange.registerEndpoint(pool);
+    indexBuilds.start();
     scheduler.schedule("migration-exchange", POLL_INTERVAL, exchange::sendOffers);
     tasks.startPeriodic(
         "migration-recovery",
@@ -109,10 +120,13 @@ public final class MigrationService {
   }
 
   private void runPendingMigrations() throws SQLException, InterruptedException {
+    completeExpiry();
     for (int version = pool.call(MigrationStore::readPendingVersion);
         version != 0;
         version = pool.call(MigrationStore::readPendingVersion)) {
       runMigration(version);
+      indexBuilds.notifyMigration();
+      completeExpiry();
     }
     if (!pool.call(DeferredConstraints::readTableIds).isEmpty()) {
       createDeferredConstraints();
@@ -123,6 +137,7 @@ public final class MigrationService {
     Migration migration =
         pool.call(connection -> MigrationStore.readMigration(connection, version));
     String name = "migration " + version + " (" + migration.change().description() + ")";
+    awaitIndexBuilds(migration, name);
     if (migration.addsConstraints() || !migration.change().removedTables().isEmpty()) {
       awaitEarlierChanges(migration, name);
     }
@@ -135,6 +150,41 @@ public final class MigrationService {
                 migration, mustDeferConstraints(connection), firstRunProof, outdatedTables);
     while (!retries.tryAttempt(attempt)) {
       retries.waitForRetry();
+    }
+  }
+
+  private void completeExpiry() throws SQLException, InterruptedException {
+    if (pool.call(MigrationProgress::hasDetachedPartition)) {
+      Retries retries = new Retries("the removal of an expired partition");
+      Attempt attempt =
+          (connection, transaction) -> {
+            transaction.completeExpiry();
+            MigrationStore.clearFailure(connection);
+          };
+      while (!retries.tryAttempt(attempt)) {
+        retries.waitForRetry();
+      }
+    }
+  }
+
+  /** A snapshot that can precede {@code migration} may correct the duplicates of an index. */
+  private void awaitIndexBuilds(Migration migration, String name)
+      throws SQLException, InterruptedException {
+    while (true) {
+      IndexBuilds.Build build =
+          pool.call(connection -> IndexBuilds.findAwaitedBuild(connection, migration)).orElse(null);
+      if (build == null) {
+        return;
+      }
+      pool.run(
+          connection -> {
+            recordCause(
+                connection,
+                name + " waits for " + build.describeIndex() + "; see 'rowship schema list'");
+            MigrationStore.setNeedsBackfill(
+                connection, IndexBuilds.findBuildWithDuplicates(connection).isPresent());
+          });
+      Thread.sleep(POLL_INTERVAL.toMillis());
     }
   }
 

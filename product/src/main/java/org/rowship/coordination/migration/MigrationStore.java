@@ -21,7 +21,7 @@ public final class MigrationStore {
   public static List<Entry> readEntries(Connection connection) throws SQLException {
     return Sql.query(
         connection,
-        "SELECT encoded, applied_at IS NOT NULL FROM rowship.migration ORDER BY version",
+        "SELECT encoded, applied_at IS NOT NULL AND version NOT IN (SELECT version FROM rowship.index_build) FROM rowship.migration ORDER BY version",
         row -> {
           Migration migration = Json.decode(row.getBytes(1), Migration.class);
           return new Entry(
@@ -103,7 +103,7 @@ public final class MigrationStore {
   public static List<String> readDelays(Connection connection) throws SQLException {
     return Sql.queryStrings(
         connection,
-        "SELECT cause FROM rowship.migration_failure UNION ALL SELECT cause FROM rowship.removal_delay WHERE version = (SELECT max(version) FROM rowship.migration)");
+        "SELECT cause FROM rowship.migration_failure UNION ALL SELECT failure FROM rowship.index_build WHERE failure IS NOT NULL UNION ALL SELECT cause FROM rowship.removal_delay WHERE version = (SELECT max(version) FROM rowship.migration)");
   }
 
   static void clearFailure(Connection connection) throws SQLException {
@@ -114,9 +114,10 @@ public final class MigrationStore {
     return Sql.queryString(connection, "SELECT max(cause) FROM rowship.migration_failure");
   }
 
-  /** Returns whether the next migration, or a constraint that it has deferred, fails for rows. */
+  /** Returns whether the next migration, a deferred constraint or an index build fails for rows. */
   public static boolean hasViolatingRows(Connection connection) throws SQLException {
-    return needsBackfill(connection) && LocalState.hasRows(connection);
+    return (needsBackfill(connection) && LocalState.hasRows(connection))
+        || IndexBuilds.findBuildWithDuplicates(connection).isPresent();
   }
 
   /**

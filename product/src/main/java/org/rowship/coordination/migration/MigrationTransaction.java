@@ -18,6 +18,7 @@ import org.rowship.coordination.adoption.DroppedValues;
 import org.rowship.coordination.adoption.PendingPublications;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.core.change.Change;
+import org.rowship.core.expiry.ExpiredKeys;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.TableConfig;
@@ -43,6 +44,7 @@ import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.catalog.TableRemover;
 import org.rowship.storage.catalog.WriteRefusal;
+import org.rowship.storage.catalog.WriterStore;
 import org.rowship.storage.store.VisibleVersionVector;
 
 /** Makes one schema change at one office. The caller commits or closes the connection. */
@@ -56,6 +58,7 @@ final class MigrationTransaction {
   private final RewriteGuard rewriteGuard;
   private final Map<Integer, ConstraintNames.Effect> constraintEffects = new TreeMap<>();
   private final List<Table> addedTables = new ArrayList<>();
+  private final Map<Integer, ExpiredKeys> expiredKeysByTableId = new TreeMap<>();
 
   /**
    * The result of a change at the head office.
@@ -110,9 +113,13 @@ final class MigrationTransaction {
     for (Table table : outdatedTables) {
       RemovedRows.replaceRows(connection, migration, table);
     }
-    TableCopy.Attempt reproduction = currentCopies -> reproduceChange(migration, currentCopies);
+    TableCopy.Attempt reproduction =
+        currentCopies -> reproduceChange(migration, migration.change(), currentCopies);
     List<TableCopy> copies = List.of();
-    if (migration.change().script().isEmpty()) {
+    if (IndexBuilds.isQueued(connection, migration)) {
+      reproduceChange(migration, migration.change().withScript(""), copies);
+      IndexBuilds.insertBuild(connection, migration);
+    } else if (migration.change().script().isEmpty()) {
       reproduction.run(copies);
     } else if (defersConstraints) {
       copies = TableCopy.runOnEmptiedTables(connection, catalog, "", List.of(), reproduction);
@@ -124,7 +131,9 @@ final class MigrationTransaction {
         // A first copy needs empty tables.
         RowStaging.moveRows(connection, table);
       } else if (AddedTables.hasRows(connection, table)
-          && !firstRunProof.isFirstRun(connection, migration)) {
+          && (!table.writers().admitsOffice(officeId)
+              || !firstRunProof.isFirstRun(connection, migration))) {
+        // Deferred rows rank below those of the writers.
         PendingPublications.deferRows(connection, table, migration.version());
       } else {
         TableInstaller.publishRows(connection, table.schemaVersion());
@@ -152,16 +161,25 @@ final class MigrationTransaction {
   /**
    * Makes {@code change} at the head office. Only here is a script refused for its text, because no
    * other office could remove that cause.
+   *
+   * @param activation if not null, it names a built index, and runs here instead of the script
    */
-  Effect issueChange(SchemaChange request, int version, int migrationId, boolean allowsConstraints)
+  Effect issueChange(
+      SchemaChange request,
+      @Nullable String activation,
+      int version,
+      int migrationId,
+      boolean allowsConstraints)
       throws SQLException {
     TokenConditions conditions = new TokenConditions(connection);
+    detachPartition(request, version, null);
+    SchemaChange executed = activation == null ? request : request.withScript(activation);
     AtomicReference<ScriptChecks.Result> result =
         new AtomicReference<>(new ScriptChecks.Result("", List.of()));
     List<TableDefinition> definitions =
-        runScript(request, () -> result.set(ScriptRunner.runCheckedScript(connection, request)));
+        runScript(request, () -> result.set(ScriptRunner.runCheckedScript(connection, executed)));
     ScriptChecks.Result accepted = requireNonNull(result.get());
-    SchemaChange change = request.withScript(accepted.script());
+    SchemaChange change = activation == null ? request.withScript(accepted.script()) : request;
     if (!change.script().isEmpty()) {
       conditions.checkConditions(connection);
     }
@@ -180,8 +198,25 @@ final class MigrationTransaction {
     return new Effect(change, accepted.notices(), steps, seen, constraintEffects);
   }
 
-  private void reproduceChange(Migration migration, List<TableCopy> copies) throws SQLException {
+  /** Completes a migration of the {@link IndexBuilds}. {@code activation} names its built index. */
+  void activateIndex(Migration migration, String activation) throws SQLException {
     SchemaChange change = migration.change();
+    List<TableDefinition> definitions =
+        runScript(
+            change,
+            () -> {
+              ConstraintNames.prepareNames(connection, catalog, migration);
+              ScriptRunner.runScript(connection, change.withScript(activation), List.of());
+            });
+    // The migration's own transaction has renewed the schema version of that table.
+    definitions.removeIf(definition -> definition.table().id() == Change.MIGRATION_TABLE_ID);
+    adaptTables(definitions, change, migration.version(), migration.id(), true, migration);
+    finishChange();
+  }
+
+  private void reproduceChange(Migration migration, SchemaChange change, List<TableCopy> copies)
+      throws SQLException {
+    detachPartition(change, migration.version(), migration);
     List<TableDefinition> definitions = runScript(change, () -> replayScript(migration, copies));
     List<SchemaVersionStep> steps =
         adaptTables(definitions, change, migration.version(), migration.id(), true, migration);
@@ -194,6 +229,26 @@ final class MigrationTransaction {
     if (migration.addedTableDigests() != null) {
       AddedTables.checkDigests(connection, change.addedTables(), migration.addedTableDigests());
     }
+  }
+
+  /** Starts the expiry in {@code change}, if any. {@code replayed} is null at the head office. */
+  private void detachPartition(SchemaChange change, int version, @Nullable Migration replayed)
+      throws SQLException {
+    PartitionExpiry expiry = change.expiry();
+    if (expiry == null) {
+      return;
+    }
+    Table table =
+        new PartitionDetacher(connection, expiry).detachPartition(catalog, replayed != null);
+    ExpiredKeys expiredKeys;
+    if (replayed == null) {
+      expiredKeys = new PartitionBounds(connection, table.schemaVersion()).readExpiredKeys(version);
+      DetachedPartition.insertEntry(connection, version, table, expiry.partitionName(), false);
+    } else {
+      expiredKeys = requireNonNull(replayed.findExpiredKeys());
+      DetachedPartition.insertReplayedEntry(connection, replayed, table, officeId);
+    }
+    expiredKeysByTableId.put(table.id(), expiredKeys);
   }
 
   private void replayScript(Migration migration, List<TableCopy> copies) throws SQLException {
@@ -249,13 +304,20 @@ final class MigrationTransaction {
       if (!allowsConstraints) {
         planner.checkConstraints();
       }
-      if (planner.changesSchemaVersion() || table.id() == Change.MIGRATION_TABLE_ID) {
+      ExpiredKeys expiredKeys = expiredKeysByTableId.get(table.id());
+      if (expiredKeys != null) {
+        new ExpiredState(connection, table.schemaVersion(), expiredKeys).deleteConflicts();
+      }
+      if (planner.changesSchemaVersion()
+          || expiredKeys != null
+          || table.id() == Change.MIGRATION_TABLE_ID) {
         table = renewSchemaVersion(table, migrationId);
-        SchemaVersionStep step = planner.planStep(table.schemaVersion(), replayed);
+        SchemaVersionStep step = planner.planStep(table.schemaVersion(), expiredKeys, replayed);
         DroppedValues.saveValues(connection, catalog, step, version);
         DiscardedLosers.saveColumns(
             connection, version, table.schemaVersion(), step.droppedColumns(), replayed == null);
         SchemaVersionHistory.recordStep(connection, step);
+        WriterStore.recordEarlierWriters(connection, before.table());
         StoredSchemaVersions.convertStoredState(connection, step, table.schemaVersion());
         steps.add(step);
       }
@@ -283,6 +345,12 @@ final class MigrationTransaction {
       new ConstraintNames(connection, table.name())
           .checkEffect(earlier, replayed.constraintEffects().getOrDefault(table.id(), noEffect));
     }
+  }
+
+  /** See {@link DetachedPartition}. It changes no replicated table's definition. */
+  void completeExpiry() throws SQLException {
+    DetachedPartition.completeExpiry(connection, catalog, officeId);
+    Sql.execute(connection, "DELETE FROM rowship.migration_column");
   }
 
   /** Puts the altered and added tables under the guards again, and returns them. */
@@ -315,7 +383,12 @@ final class MigrationTransaction {
     TableDefinition migrationTable =
         TableDefinition.read(connection, catalog.getTable(Change.MIGRATION_TABLE_ID));
     if (change.script().isEmpty()) {
-      return List.of(migrationTable);
+      List<TableDefinition> definitions = new ArrayList<>(List.of(migrationTable));
+      definitions.addAll(replaceWriters(change.writerChange()));
+      for (int tableId : expiredKeysByTableId.keySet()) {
+        definitions.add(TableDefinition.read(connection, catalog.getTable(tableId)));
+      }
+      return definitions;
     }
     boolean hasRows = LocalState.hasRows(connection);
     Set<Integer> tableIds = new TreeSet<>(AlteredTables.predictIds(connection, change.script()));
@@ -344,6 +417,19 @@ final class MigrationTransaction {
         return definitions;
       }
     }
+  }
+
+  /** Returns the earlier definitions of the tables. */
+  private List<TableDefinition> replaceWriters(SchemaChange.@Nullable WriterChange change)
+      throws SQLException {
+    List<TableDefinition> definitions = new ArrayList<>();
+    if (change != null) {
+      for (Table table : SchemaChange.findTables(connection, catalog, change.tables())) {
+        definitions.add(TableDefinition.read(connection, table));
+        WriterStore.updateWriters(connection, table.id(), change.writers());
+      }
+    }
+    return definitions;
   }
 
   private void changeTableSet(SchemaChange change, int version, int migrationId)

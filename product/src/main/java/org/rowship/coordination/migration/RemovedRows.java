@@ -104,11 +104,13 @@ public final class RemovedRows {
       throws SQLException {
     if (!areRowsReceived(connection, migration, table.id())
         || !tryReplaceRows(connection, migration.headVersionVector(), table)) {
-      Sql.update(
-          connection,
-          "INSERT INTO rowship.stale_table VALUES (?) ON CONFLICT DO NOTHING",
-          table.name());
+      recordStaleTable(connection, table.name());
     }
+  }
+
+  static void recordStaleTable(Connection connection, String name) throws SQLException {
+    Sql.update(
+        connection, "INSERT INTO rowship.stale_table VALUES (?) ON CONFLICT DO NOTHING", name);
   }
 
   /** Describes each stale table that is still a local table. */
@@ -116,7 +118,7 @@ public final class RemovedRows {
     return Sql.queryStrings(
         connection,
         """
-        SELECT format('its table %s lacks changes from before ''table remove''; copy it from another office, and run DELETE FROM rowship.stale_table as a superuser', table_name)
+        SELECT format('its table %s lacks changes from before ''table remove'' or ''partition expire''; copy it from another office or a backup, and run DELETE FROM rowship.stale_table as a superuser', table_name)
         FROM rowship.stale_table WHERE to_regclass(table_name) NOT IN (SELECT relation FROM rowship.replicated_table) ORDER BY 1
         """);
   }

@@ -114,6 +114,24 @@ final class RestrictedSearchPath {
     }
   }
 
+  /**
+   * Gives the session's search path to the functions in which {@code failure} arose, and returns
+   * whether there were any.
+   */
+  static boolean correctFunctions(Connection connection, SQLException failure) throws SQLException {
+    ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(failure));
+    if (error == null || !isRestricted(connection)) {
+      return false;
+    }
+    List<String> alterations =
+        Sql.queryStrings(
+            connection, PATH_FIXES.formatted(Sql.quoteLiteral(String.valueOf(error.getWhere()))));
+    for (String alteration : alterations) {
+      Sql.execute(connection, alteration);
+    }
+    return !alterations.isEmpty();
+  }
+
   private static boolean isCorrectable(SQLException failure) {
     return SqlStates.hasState(failure, ScriptRunner.UNDEFINED_NAME)
         || AttachedIdentities.isRefusal(failure);

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.TableWriters;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
@@ -26,27 +27,50 @@ public record SchemaChange(
     @Nullable String role,
     List<TableConfig> addedTables,
     List<String> removedTables,
-    @Nullable Drain drain) {
+    @Nullable Drain drain,
+    @Nullable WriterChange writerChange,
+    @Nullable PartitionExpiry expiry) {
   public static final int MAX_SCRIPT_BYTES = 256 << 10;
 
   /** Makes {@code tables} read-only until {@link TableDrain} removes them, or undoes that. */
   public record Drain(List<String> tables, boolean isCanceled) {}
 
+  /** Replaces the list of writers of {@code tables}. */
+  public record WriterChange(List<String> tables, TableWriters writers) {}
+
+  public static SchemaChange ofWriters(WriterChange change) {
+    String description =
+        "table set-writers %s: %s".formatted(String.join(" ", change.tables()), change.writers());
+    return new SchemaChange(description, "", null, List.of(), List.of(), null, change, null);
+  }
+
   public static SchemaChange ofAddition(List<TableConfig> tables) {
     List<String> names = tables.stream().map(TableConfig::name).toList();
     return new SchemaChange(
-        "table add " + String.join(" ", names), "", null, tables, List.of(), null);
+        "table add " + String.join(" ", names), "", null, tables, List.of(), null, null, null);
   }
 
   public static SchemaChange ofRemoval(List<String> names) {
     return new SchemaChange(
-        "table remove " + String.join(" ", names), "", null, List.of(), names, null);
+        "table remove " + String.join(" ", names), "", null, List.of(), names, null, null, null);
   }
 
   public static SchemaChange ofDrain(Drain drain) {
     String prefix = drain.isCanceled() ? "cancel table remove " : "begin table remove ";
     return new SchemaChange(
-        prefix + String.join(" ", drain.tables()), "", null, List.of(), List.of(), drain);
+        prefix + String.join(" ", drain.tables()),
+        "",
+        null,
+        List.of(),
+        List.of(),
+        drain,
+        null,
+        null);
+  }
+
+  static SchemaChange ofExpiry(PartitionExpiry expiry) {
+    String description = "partition expire " + expiry.partitionName();
+    return new SchemaChange(description, "", null, List.of(), List.of(), null, null, expiry);
   }
 
   /** Drops a byte order mark, and a BEGIN and COMMIT around the script, which is atomic anyway. */
@@ -59,7 +83,7 @@ public record SchemaChange(
     if (script.isBlank()) {
       throw new IllegalArgumentException(description + " has no statements");
     }
-    return new SchemaChange(description, script, role, List.of(), List.of(), null);
+    return new SchemaChange(description, script, role, List.of(), List.of(), null, null, null);
   }
 
   List<Table> findRemovedTables(Connection connection, Catalog catalog) throws SQLException {
@@ -94,6 +118,7 @@ public record SchemaChange(
   }
 
   SchemaChange withScript(String newScript) {
-    return new SchemaChange(description, newScript, role, addedTables, removedTables, drain);
+    return new SchemaChange(
+        description, newScript, role, addedTables, removedTables, drain, writerChange, expiry);
   }
 }

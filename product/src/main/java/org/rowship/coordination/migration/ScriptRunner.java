@@ -161,7 +161,7 @@ final class ScriptRunner {
         isInTrigger ? WRITES_ROWS : error.getMessage() + detail, failure.getSQLState(), failure);
   }
 
-  private static String findOwner(Connection connection) throws SQLException {
+  static String findOwner(Connection connection) throws SQLException {
     List<String> owners =
         Sql.queryStrings(
             connection,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.expiry.ExpiredKeys;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.DdlGuard;
@@ -42,7 +43,10 @@ final class StepPlanner {
         throw createRefusal(
             "it changes or drops "
                 + invariant.description()
-                + ", which offline offices may still use");
+                + ", which offline offices may still use"
+                + (invariant.identity().startsWith("partition ")
+                    ? "; 'rowship partition expire' drops a partition"
+                    : ""));
       }
     }
   }
@@ -98,16 +102,21 @@ final class StepPlanner {
     }
   }
 
-  /** Returns whether a replicated column was added, dropped, renamed or given another type. */
+  /**
+   * Returns whether a replicated column was added, dropped, renamed or given another type, or the
+   * writers have changed.
+   */
   boolean changesSchemaVersion() {
-    return !describeColumns(before).equals(describeColumns(after));
+    return !describeColumns(before).equals(describeColumns(after))
+        || !before.table().writers().equals(after.table().writers());
   }
 
   /**
    * Returns the conversion to {@code schemaVersion}, which has the columns after the script. {@code
    * replayed} is null at the head office, and otherwise supplies the values of added columns.
    */
-  SchemaVersionStep planStep(SchemaVersion schemaVersion, @Nullable Migration replayed)
+  SchemaVersionStep planStep(
+      SchemaVersion schemaVersion, @Nullable ExpiredKeys expiredKeys, @Nullable Migration replayed)
       throws SQLException {
     SchemaVersion earlier = before.table().schemaVersion();
     Map<String, String> renamedColumns = new TreeMap<>();
@@ -158,7 +167,8 @@ final class StepPlanner {
         schemaVersion.id(),
         sources,
         renamedColumns,
-        droppedColumns);
+        droppedColumns,
+        expiredKeys);
   }
 
   private void checkType(Column earlier, Column column) {

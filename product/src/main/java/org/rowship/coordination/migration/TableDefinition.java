@@ -70,6 +70,8 @@ record TableDefinition(
           SELECT 0, concat_ws(' ', 'partition', oid, relpartbound), 'the partition ' || member
           FROM target, rowship.get_table_tree(relation) member JOIN pg_class ON oid = member
           UNION ALL
+          SELECT 0, concat_ws(' ', 'expiry', oid), 'the constraint ' || conname FROM target, rowship.list_expiry_checks(relation)
+          UNION ALL
           SELECT 0, concat_ws(' ', 'trigger', g.oid, tgname, tgenabled, tgfoid), 'the trigger ' || tgname
           FROM target, rowship.get_table_tree(relation) member, pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
           WHERE tgrelid = member AND p.pronamespace = 'rowship'::regnamespace

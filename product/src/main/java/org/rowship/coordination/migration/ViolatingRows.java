@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.VersionVector;
@@ -15,7 +16,6 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.LockBackoff;
-import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.catalog.RowChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
@@ -100,6 +100,16 @@ public final class ViolatingRows {
    */
   public static Result findRows(Connection connection, int officeId, boolean ignoresLocalChecks)
       throws SQLException, InterruptedException {
+    Optional<IndexBuilds.Build> build = IndexBuilds.findBuildWithDuplicates(connection);
+    int version = MigrationStore.readPendingVersion(connection);
+    if (build.isPresent()) {
+      return IndexDuplicates.findRows(connection, build.get());
+    } else if (version != 0
+        && IndexBuilds.findAwaitedBuild(
+                connection, MigrationStore.readMigration(connection, version))
+            .isPresent()) {
+      return Result.EMPTY;
+    }
     LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
     for (int attemptCount = 1; ; attemptCount++) {
       try {
@@ -163,7 +173,9 @@ public final class ViolatingRows {
 
   /** Returns the first migration that has not run, or still has deferred constraints. */
   private static int readNextVersion(Connection connection) throws SQLException {
-    return MigrationProgress.read(connection).minApplied() + 1;
+    return Sql.queryInt(
+        connection,
+        "SELECT least(coalesce(max(version), 0) + 1, (SELECT min(version) FROM rowship.deferred_constraint)) FROM rowship.migration WHERE applied_at IS NOT NULL");
   }
 
   /** Returns whether a row's values can have caused {@code failure}. */

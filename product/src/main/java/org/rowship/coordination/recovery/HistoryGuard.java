@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
@@ -20,6 +23,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.replication.progress.OfficeProgress;
 import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
+import org.rowship.replication.ship.MarkerExchange;
 import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;
 
@@ -47,9 +51,21 @@ public final class HistoryGuard implements HistoryCheck {
   private final LinkBaselines baselines;
   private final DetouredChanges detoured;
   private final StagedRowProof stagedRowProof;
+  private final FirstCopySource firstCopySource;
+  private final Disputes disputes;
+  private final MarkerRegistry markers;
 
-  /** The result of {@code capture} completes once the log has each earlier local commit. */
-  public HistoryGuard(HistoryContext context, Supplier<Future<?>> capture) {
+  /**
+   * @param capture its result completes once the log has each earlier local commit
+   * @param logBarrier takes a peer's ID. Its result completes once the log has all that links have
+   *     queued
+   * @param random must not repeat its values after a resumed memory snapshot
+   */
+  public HistoryGuard(
+      HistoryContext context,
+      Supplier<Future<?>> capture,
+      IntFunction<Future<?>> logBarrier,
+      LongSupplier random) {
     this.context = context;
     this.capture = capture;
     office = context.office();
@@ -65,6 +81,12 @@ public final class HistoryGuard implements HistoryCheck {
     detoured = new DetouredChanges(context);
     pendingClaims = new PendingClaims(context, baselines);
     stagedRowProof = new StagedRowProof(context, samples);
+    firstCopySource = new FirstCopySource(context);
+    MarkerFactory markerFactory =
+        new MarkerFactory(
+            context, random, log.getChannelEnds().getOrDefault(officeId, ChannelPosition.START));
+    disputes = new Disputes(context, samples, markerFactory, this::checkDrawnCounters);
+    markers = new MarkerRegistry(context, markerFactory, disputes, logBarrier);
   }
 
   /** Answers another office's request for samples of {@code candidates} in {@code channel}. */
@@ -85,6 +107,16 @@ public final class HistoryGuard implements HistoryCheck {
     } catch (ExecutionException e) {
       throw new IOException(e);
     }
+  }
+
+  /** Must be called periodically. Returns whether a dispute has ended. */
+  public boolean resolveDisputes() throws SQLException, InterruptedException, ExecutionException {
+    return disputes.resolveDisputes();
+  }
+
+  @Override
+  public MarkerExchange getMarkerExchange(int peerId) {
+    return markers.getLink(peerId);
   }
 
   @Override
@@ -116,16 +148,13 @@ public final class HistoryGuard implements HistoryCheck {
                     new History.Sample(
                         new ChangeId(unproven, counters.getMax()), History.Sample.CLOSED_GAP)));
     VersionVector unacknowledged =
-        log.getLogged()
-            .subtract(log.getLogStart())
-            .filterOffice(officeId)
-            .union(discarded)
-            .subtract(marks.getAcknowledged(peerId));
+        context.readShippableChanges().subtract(marks.getAcknowledged(peerId));
     return new History(
         selected,
         readUnacknowledgedMoves(peerId),
         unacknowledged.limitOrigins(MAX_STATED_ORIGIN_COUNT),
-        pendingClaims.stateClaims(peerId).limitOrigins(MAX_STATED_ORIGIN_COUNT));
+        pendingClaims.stateClaims(peerId).limitOrigins(MAX_STATED_ORIGIN_COUNT),
+        markers.addLink(peerId));
   }
 
   @Override
@@ -139,6 +168,7 @@ public final class HistoryGuard implements HistoryCheck {
         hello.logged().union(hello.history().pendingClaims()).filterOffice(officeId);
     detoured.recordHello(hello);
     pendingSamples.recordHello(peerId, hello);
+    firstCopySource.recordHello(peerId, hello);
     HistoryProof proof = checkOwnHistory(peerId, hello, claimed, mark);
     recordClaims(peerId, hello, hasMove);
 
@@ -152,16 +182,27 @@ public final class HistoryGuard implements HistoryCheck {
         unsent.filterOffice(officeId).isEmpty()
             ? VersionVector.EMPTY
             : proof.getWrittenChanges().intersect(baseline));
-    relayed.checkRelayedChanges(peerId, hello, unsent, mark);
+    // Markers tell a second history from a plain restore, which unsent changes cannot.
+    boolean hasMarkers =
+        hello.history().passesMarkers() && !stores.call(HistoryStore::hasOutdatedOffices);
+    relayed.checkRelayedChanges(peerId, hello, hasMarkers ? VersionVector.EMPTY : unsent, mark);
     requestOlderSamples(
         peerId, hello, movedIds.contains(peerId) || movedIds.contains(officeId), mark);
-    if (commitUnprovenChanges(
-        peerId, claimed, merged.union(deliveries.collectChanges(peerId, hasMove)), proof)) {
+    // After a move, this link's marker checks what was in transit, without a second handshake.
+    VersionVector delivered =
+        hasMove && hasMarkers ? claimed : merged.union(deliveries.collectChanges(peerId, hasMove));
+    if (commitUnprovenChanges(peerId, claimed, delivered, proof)) {
       throw new LinkException(
           "office %d has not proved this office's history; reconnecting to ask for more history samples"
               .formatted(peerId));
     }
     admitLink(peerId, hello);
+    if (hello.history().passesMarkers()) {
+      // The peer's samples were checked only against the changes that this log has as written.
+      VersionVector staged = proof.getWrittenChanges().intersect(readRequestedChanges(peerId));
+      VersionVector checked = proof.getProvenChanges().union(merged).union(staged);
+      markers.getLink(peerId).openLink(hello, claimed.subtract(checked));
+    }
   }
 
   @Override
@@ -182,6 +223,7 @@ public final class HistoryGuard implements HistoryCheck {
   public void recordClosedLink(int peerId) {
     baselines.recordClosedLink(peerId);
     pendingClaims.recordClosedLink(peerId);
+    markers.removeLink(peerId);
   }
 
   @Override
@@ -225,7 +267,7 @@ public final class HistoryGuard implements HistoryCheck {
             .union(forwarded);
     HistoryProof proof = new HistoryProof(officeId, log, claimed, hidden);
     proof.checkSamples(
-        hello.history().samples(),
+        hello.history().listComparableSamples(),
         context.readArchivedSamples(officeId),
         mark,
         readRequestedChanges(peerId));
@@ -239,6 +281,22 @@ public final class HistoryGuard implements HistoryCheck {
           mark);
     }
     return proof;
+  }
+
+  private void checkDrawnCounters(int peerId, VersionVector changes)
+      throws SQLException, InterruptedException, ExecutionException {
+    VersionVector running = changes.filterOrigin(origin);
+    if (!log.getLogged().containsAll(running)) {
+      capture.get().get();
+    }
+    if (!log.getLogged().containsAll(running)) {
+      haltOffice(
+          Halt.Kind.ROLLBACK,
+          "an office behind office %d has changes of this office that this database does not; it was rolled back or cloned while running, as by a memory snapshot"
+              .formatted(peerId),
+          peerId,
+          marks.get(peerId));
+    }
   }
 
   /** Throws if another link must end before this one opens. */

@@ -111,6 +111,14 @@ final class HistorySamples {
         .toList();
   }
 
+  /** Returns the counters of {@code segment} without a change. */
+  static VersionVector findGaps(SegmentStore store, Segment segment) throws SQLException {
+    VersionVector.Builder ids = new VersionVector.Builder();
+    ChunkReader.forEachBlock(
+        store, segment, block -> ids.add(segment.origin(), Segment.collectCounters(block)));
+    return segment.getVersionVector().subtract(ids.build());
+  }
+
   static VersionVector collectIds(Collection<Sample> samples) {
     VersionVector.Builder ids = new VersionVector.Builder();
     samples.forEach(sample -> ids.add(VersionVector.of(sample.id())));
@@ -125,6 +133,24 @@ final class HistorySamples {
         .filter(sample -> !othersById.get(sample.id()).stream().allMatch(sample::equals))
         .map(sample -> sample.id().origin())
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns what the matches of {@code remote} and {@code local} prove, in the origins without a
+   * contradiction.
+   */
+  static VersionVector findProvenChanges(Collection<Sample> remote, Set<Sample> local) {
+    Set<Long> contradicted = findContradictedOrigins(remote, local);
+    VersionVector.Builder proven = new VersionVector.Builder();
+    for (Sample sample : remote) {
+      // Two histories can close the same gap.
+      if (local.contains(sample)
+          && sample.editedAtMicros() != Sample.CLOSED_GAP
+          && !contradicted.contains(sample.id().origin())) {
+        proven.add(getProvenRange(sample.id()));
+      }
+    }
+    return proven.build();
   }
 
   /** Returns what a match of {@code id} proves: the counters up to it, in its range. */

@@ -4,8 +4,11 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History.Sample;
+import org.rowship.core.shipping.Marker;
+import org.rowship.core.shipping.MarkerDigest;
 import org.rowship.core.version.VersionVector;
 
 /** What the history checks read and write in the database. */
@@ -99,6 +102,32 @@ public interface HistoryStore {
   List<Sample> readStagedSamples(int peerId, int maxCount) throws SQLException;
 
   void deleteStagedRows(int peerId, VersionVector ids) throws SQLException;
+
+  /** Returns the digest of the stored markers for each creator's ID. */
+  Map<Integer, MarkerDigest> readMarkerDigests() throws SQLException;
+
+  /** Returns the creator's markers in the order of their arrival, which counts from 1. */
+  List<Marker> readMarkers(int creatorId, long firstIndex, long lastIndex) throws SQLException;
+
+  /** Returns a mutable set of those {@code markerIds} that are stored. */
+  Set<Long> findMarkerIds(List<Long> markerIds) throws SQLException;
+
+  void insertMarker(Marker marker, long arrivalIndex) throws SQLException;
+
+  /**
+   * Inserts a request for the negated {@code creatorId}, and stages the heads and the unapplied
+   * changes among {@code ids}. With {@code includesReplaced}, it stages all that the log has.
+   */
+  void insertDispute(int creatorId, VersionVector ids, boolean includesReplaced)
+      throws SQLException;
+
+  List<Integer> readDisputeCreatorIds() throws SQLException;
+
+  /** Deletes the request, and publishes its staged rows except {@code proven} as conflicts. */
+  void publishDispute(long requestId, VersionVector proven) throws SQLException;
+
+  /** Returns whether an active office runs a format before 4. */
+  boolean hasOutdatedOffices() throws SQLException;
 
   boolean hasRows() throws SQLException;
 

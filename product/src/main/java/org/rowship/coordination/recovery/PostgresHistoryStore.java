@@ -1,20 +1,28 @@
 package org.rowship.coordination.recovery;
 
+import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import org.rowship.coordination.adoption.AdoptionPublisher;
 import org.rowship.coordination.adoption.RowStaging;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History.Sample;
+import org.rowship.core.shipping.Marker;
+import org.rowship.core.shipping.MarkerDigest;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.VersionVector;
@@ -271,7 +279,7 @@ public record PostgresHistoryStore(Connection connection) implements HistoryStor
           staged_origin = (SELECT origin FROM rowship.adopted_row WHERE origin = ? LIMIT 1)
         WHERE request_id = ?
         """,
-        RowStaging.copyUnprovenRows(connection, ids),
+        RowStaging.copyUnprovenRows(connection, ids, /* includesReplaced= */ false),
         requestId);
   }
 
@@ -290,6 +298,101 @@ public record PostgresHistoryStore(Connection connection) implements HistoryStor
                 IS_STAGED,
                 StoredChanges.getUnknownCondition(ids, "a.unproven_origin", "a.unproven_counter")),
         peerId);
+  }
+
+  @Override
+  public Map<Integer, MarkerDigest> readMarkerDigests() throws SQLException {
+    Map<Integer, MarkerDigest> digests = new TreeMap<>();
+    Sql.forEachRow(
+        connection,
+        "SELECT creator_id, count(*), bit_xor(marker_id) FROM rowship.history_marker GROUP BY 1",
+        row -> digests.put(row.getInt(1), new MarkerDigest(row.getLong(2), row.getLong(3))));
+    return digests;
+  }
+
+  @Override
+  public List<Marker> readMarkers(int creatorId, long firstIndex, long lastIndex)
+      throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT encoded FROM rowship.history_marker WHERE creator_id = ? AND arrival_index BETWEEN ? AND ? ORDER BY arrival_index",
+        row -> Marker.decode(new Decoder(row.getBytes(1))),
+        creatorId,
+        firstIndex,
+        lastIndex);
+  }
+
+  @Override
+  public Set<Long> findMarkerIds(List<Long> markerIds) throws SQLException {
+    return new HashSet<>(
+        Sql.queryLongs(
+            connection,
+            "SELECT marker_id FROM rowship.history_marker WHERE marker_id = ANY (?)",
+            (Object) Longs.toArray(markerIds)));
+  }
+
+  @Override
+  public void insertMarker(Marker marker, long arrivalIndex) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.history_marker VALUES (?, ?, ?, ?)",
+        marker.id(),
+        marker.getCreatorId(),
+        arrivalIndex,
+        marker.encode(new Encoder()).toByteArray());
+  }
+
+  @Override
+  public void insertDispute(int creatorId, VersionVector ids, boolean includesReplaced)
+      throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.comparison_request (peer_id, is_urgent, unproven, staged_origin) VALUES (?, true, ?, ?)",
+        -creatorId,
+        VersionVectorStore.encode(ids),
+        RowStaging.copyUnprovenRows(connection, ids, includesReplaced));
+  }
+
+  @Override
+  public List<Integer> readDisputeCreatorIds() throws SQLException {
+    return Sql.queryInts(
+        connection, "SELECT DISTINCT -peer_id FROM rowship.comparison_request WHERE peer_id < 0");
+  }
+
+  @Override
+  public void publishDispute(long requestId, VersionVector proven) throws SQLException {
+    Map.Entry<Long, VersionVector> request =
+        Sql.queryOne(
+            connection,
+            "DELETE FROM rowship.comparison_request WHERE request_id = ? RETURNING staged_origin, unproven",
+            row -> Map.entry(row.getLong(1), VersionVectorStore.decode(row.getBytes(2))),
+            requestId);
+    long origin = request.getKey();
+    Sql.update(
+        connection,
+        "DELETE FROM rowship.adopted_row a WHERE origin = ? AND NOT "
+            + StoredChanges.getUnknownCondition(proven, "a.unproven_origin", "a.unproven_counter"),
+        origin);
+    if (Sql.queryBoolean(
+        connection, "SELECT EXISTS (SELECT FROM rowship.adopted_row WHERE origin = ?)", origin)) {
+      // Another request's copy of these changes would be listed a second time.
+      Sql.update(
+          connection,
+          """
+          DELETE FROM rowship.adopted_row a USING rowship.adopted_row disputed
+          WHERE disputed.origin = ? AND a.origin IN (SELECT staged_origin FROM rowship.comparison_request)
+            AND (a.unproven_origin, a.unproven_counter, a.edited_at) = (disputed.unproven_origin, disputed.unproven_counter, disputed.edited_at)
+          """,
+          origin);
+      addOwnChanges(OwnHistory.REUSED, request.getValue().subtract(proven));
+      AdoptionPublisher.approveDisputedRows(connection, origin);
+      ComparisonRequests.requestUrgentComparison(connection);
+    }
+  }
+
+  @Override
+  public boolean hasOutdatedOffices() throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT rowship.get_outdated_offices(4) <> '{}'");
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.promotion.UnacceptedHistory;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.History;
@@ -21,6 +22,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
+import org.rowship.replication.ship.MarkerExchange;
 import org.rowship.storage.catalog.MigrationProgress;
 
 /**
@@ -147,6 +149,11 @@ public final class PromotionGuard implements HistoryCheck {
   @Override
   public void captureEarlierOrigins() throws InterruptedException, ExecutionException {
     next.captureEarlierOrigins();
+  }
+
+  @Override
+  public @Nullable MarkerExchange getMarkerExchange(int peerId) {
+    return next.getMarkerExchange(peerId);
   }
 
   @Override

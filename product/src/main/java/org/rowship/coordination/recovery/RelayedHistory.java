@@ -51,7 +51,8 @@ record RelayedHistory(HistoryContext context) {
         filterRelayedChanges(hello.logged().subtract(mark.versionVector()), peerId)
             .intersect(context.log().getLogged())
             .union(ambiguous);
-    VersionVector found = findUnprovenChanges(shared, ambiguous, hello.history().samples(), mark);
+    VersionVector found =
+        findUnprovenChanges(shared, ambiguous, hello.history().listComparableSamples(), mark);
     VersionVector unproven =
         found.union(hello.history().getContradictedChanges().intersect(context.log().getLogged()));
     if (!unproven.isEmpty()
@@ -87,9 +88,10 @@ record RelayedHistory(HistoryContext context) {
     VersionVector ids = HistorySamples.collectIds(samples);
     VersionVector unlogged = ids.intersect(context.log().getLogStart());
     List<Sample> localSamples = new ArrayList<>();
+    Mark start = context.log().skipEntriesWithout(ids, mark);
     for (int channel : ids.countByOffice().keySet()) {
       localSamples.addAll(
-          readLoggedSamples(channel, ids.filterOffice(channel).subtract(unlogged), mark));
+          readLoggedSamples(channel, ids.filterOffice(channel).subtract(unlogged), start));
       localSamples.addAll(context.readArchivedSamples(channel));
     }
     if (!unlogged.isEmpty()) {
@@ -122,7 +124,8 @@ record RelayedHistory(HistoryContext context) {
     VersionVector logged = HistorySamples.collectIds(matches).subtract(log.getLogStart());
     for (int channel : unproven.countByOffice().keySet()) {
       VersionVector remaining = logged.filterOffice(channel);
-      ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
+      ChannelCursor cursor =
+          new ChannelCursor(log.getSharedEntries(), channel, mark.getPosition(channel));
       for (LogEntry entry;
           !remaining.isEmpty() && (entry = cursor.peek()) != null;
           cursor.advance()) {
@@ -150,7 +153,8 @@ record RelayedHistory(HistoryContext context) {
     List<Sample> samples = new ArrayList<>();
     SegmentLog log = context.log();
     VersionVector remaining = ids;
-    ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
+    ChannelCursor cursor =
+        new ChannelCursor(log.getSharedEntries(), channel, mark.getPosition(channel));
     for (LogEntry entry; !remaining.isEmpty() && (entry = cursor.peek()) != null; ) {
       Segment segment = entry.segment();
       List<Sample> found =

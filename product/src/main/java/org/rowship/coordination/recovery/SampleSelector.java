@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
@@ -68,6 +69,32 @@ final class SampleSelector {
         .filter(sample -> candidates.contains(sample.id()))
         .forEach(samples::add);
     return samples;
+  }
+
+  /** Returns those {@code candidates} that the log has as gaps. */
+  VersionVector findLoggedGaps(VersionVector candidates) throws SQLException {
+    // A segment that was only partly new can have a gap over a change that a snapshot has brought.
+    VersionVector logged = candidates.intersect(log.getLogged()).subtract(log.getLogStart());
+    VersionVector.Builder gaps = new VersionVector.Builder();
+    for (int channel : logged.countByOffice().keySet()) {
+      VersionVector remaining = logged.filterOffice(channel);
+      long position = Long.MAX_VALUE;
+      while (!remaining.isEmpty()) {
+        List<Map.Entry<Long, Segment>> page = readSegments(channel, position, PAGE_SEGMENT_COUNT);
+        if (page.isEmpty()) {
+          break;
+        }
+        for (Map.Entry<Long, Segment> entry : page) {
+          position = entry.getKey();
+          VersionVector changes = entry.getValue().getVersionVector();
+          if (!changes.intersect(remaining).isEmpty()) {
+            gaps.add(HistorySamples.findGaps(log.getStore(), entry.getValue()));
+            remaining = remaining.subtract(changes);
+          }
+        }
+      }
+    }
+    return gaps.build().intersect(logged);
   }
 
   List<History.Sample> selectSamples(int peerId) throws SQLException {
@@ -167,7 +194,9 @@ final class SampleSelector {
       throws SQLException {
     List<History.Sample> samples = new ArrayList<>();
     long position = Long.MAX_VALUE;
-    while (!candidates.isEmpty() && samples.size() < SAMPLE_COUNT) {
+    long startPosition =
+        log.skipEntriesWithout(candidates, Mark.START).getPosition(channel).position();
+    while (!candidates.isEmpty() && samples.size() < SAMPLE_COUNT && position > startPosition) {
       List<Map.Entry<Long, Segment>> page = readSegments(channel, position, PAGE_SEGMENT_COUNT);
       if (page.isEmpty()) {
         break;

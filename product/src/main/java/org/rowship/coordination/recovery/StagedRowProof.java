@@ -61,16 +61,8 @@ final class StagedRowProof {
     Set<Sample> remoteSamples = requestSamples(peerId, HistorySamples.collectIds(staged));
     Set<Sample> localSamples = new HashSet<>(staged);
     localSamples.addAll(selector.findLoggedSamples(HistorySamples.collectIds(remoteSamples)));
-    Set<Long> contradicted = HistorySamples.findContradictedOrigins(remoteSamples, localSamples);
-    VersionVector.Builder proven = new VersionVector.Builder();
-    for (Sample match : Sets.intersection(remoteSamples, localSamples)) {
-      // Two histories can close the same gap.
-      if (match.editedAtMicros() != Sample.CLOSED_GAP
-          && !contradicted.contains(match.id().origin())) {
-        proven.add(HistorySamples.getProvenRange(match.id()));
-      }
-    }
-    context.stores().run(store -> store.deleteStagedRows(peerId, proven.build()));
+    VersionVector proven = HistorySamples.findProvenChanges(remoteSamples, localSamples);
+    context.stores().run(store -> store.deleteStagedRows(peerId, proven));
   }
 
   /**
@@ -89,6 +81,9 @@ final class StagedRowProof {
     }
     VersionVector unproven =
         context.stores().call(store -> new UnprovenHistory(store, peerId).readChanges());
+    // With markers, only a contradiction stages relayed changes. Their author can have this
+    // office's history.
+    boolean asksAuthors = context.stores().call(HistoryStore::hasOutdatedOffices);
     Set<Sample> samples = new HashSet<>();
     for (VersionVector candidates : List.of(stagedIds, unproven)) {
       samples.addAll(
@@ -99,7 +94,8 @@ final class StagedRowProof {
                       id == peerId
                           ? candidates
                           : candidates.filterOffices(
-                              author -> author == id || !officeIds.contains(author))),
+                              author ->
+                                  (asksAuthors && author == id) || !officeIds.contains(author))),
               SEARCH_TIMEOUT));
       for (int otherId : context.office().getConnectedIds()) {
         VersionVector provable =

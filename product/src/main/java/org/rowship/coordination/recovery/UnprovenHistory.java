@@ -1,6 +1,7 @@
 package org.rowship.coordination.recovery;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.function.Predicate;
 import org.rowship.coordination.recovery.HistoryStore.Request;
 import org.rowship.core.version.VersionVector;
@@ -39,6 +40,20 @@ record UnprovenHistory(HistoryStore store, int peerId) {
       }
     }
     return withdrawn;
+  }
+
+  /** Returns the IDs of the requests whose rows have yet to be staged. */
+  List<Long> listUnstagedIds() throws SQLException {
+    return store.readRequests(peerId).stream()
+        .filter(Request::needsStaging)
+        .map(Request::id)
+        .toList();
+  }
+
+  void deleteUnstagedRequests() throws SQLException {
+    for (long requestId : listUnstagedIds()) {
+      store.deleteRequest(requestId);
+    }
   }
 
   /** Stages the heads whose unproven IDs are in {@code claimed}. */

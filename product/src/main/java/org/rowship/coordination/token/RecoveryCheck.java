@@ -4,10 +4,8 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -15,6 +13,7 @@ import org.rowship.core.token.OwnChangeReport;
 import org.rowship.core.token.RecoveryProgress;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.RecoveryReports;
+import org.rowship.core.token.RecoveryRequests;
 import org.rowship.core.token.RecoveryScope;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.routing.Endpoint;
@@ -26,14 +25,13 @@ final class RecoveryCheck {
   static final Endpoint<Boolean, RecoveryReport> REPORT =
       new Endpoint<>("token/recovery", Boolean.class, RecoveryReport.class);
   static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration REQUEST_INTERVAL = Duration.ofSeconds(1);
 
   private final OfficeProgress office;
   private final IntFunction<CompletableFuture<RecoveryReport>> reportRequester;
   private final Ticker ticker;
   private final Supplier<RecoveryReport> localReport;
   private final RecoveryReports reports = new RecoveryReports();
-  private final Map<Integer, Long> requestedAtNanos = new HashMap<>();
+  private final RecoveryRequests requests;
   private Set<Integer> requiredIds = Set.of();
   private volatile OwnChangeReport ownChanges;
 
@@ -46,6 +44,7 @@ final class RecoveryCheck {
     this.reportRequester = reportRequester;
     this.localReport = localReport;
     this.ticker = ticker;
+    requests = new RecoveryRequests(office.getOfficeId(), ticker.read());
     ownChanges =
         new OwnChangeReport(
             VersionVector.EMPTY,
@@ -72,19 +71,12 @@ final class RecoveryCheck {
     }
   }
 
-  /** An office that has answered is asked again too, since it can restart or resume. */
   private void sendDueRequests() {
-    for (int officeId : new TreeSet<>(Sets.union(requiredIds, reports.getStalePeerIds()))) {
-      long nowNanos = ticker.read();
-      Long previousNanos = requestedAtNanos.get(officeId);
-      if (previousNanos == null || nowNanos - previousNanos >= REQUEST_INTERVAL.toNanos()) {
-        requestedAtNanos.put(officeId, nowNanos);
-        RecoveryReports.Request request =
-            reports.createRequest(office.getOfficeId(), localReport.get());
-        reportRequester
-            .apply(officeId)
-            .thenAccept(report -> recordReport(officeId, request, report));
-      }
+    Set<Integer> neededIds = Sets.union(requiredIds, reports.getStalePeerIds());
+    for (int officeId : requests.takeDueIds(neededIds, office.getTopology(), ticker.read())) {
+      RecoveryReports.Request request =
+          reports.createRequest(office.getOfficeId(), localReport.get());
+      reportRequester.apply(officeId).thenAccept(report -> recordReport(officeId, request, report));
     }
   }
 
@@ -93,8 +85,7 @@ final class RecoveryCheck {
     int previousGeneration = reports.getGeneration();
     reports.recordAnswer(officeId, request, report);
     if (previousGeneration != reports.getGeneration()) {
-      // The obsolete requests are replaced without waiting for REQUEST_INTERVAL.
-      requestedAtNanos.clear();
+      requests.markObsolete();
       sendDueRequests();
     }
   }

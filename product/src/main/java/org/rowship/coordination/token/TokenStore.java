@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.sql.Connection;
@@ -86,9 +87,12 @@ final class TokenStore implements AutoCloseable {
   Map<RowKey, Token> readTokens(Collection<RowKey> keys, EditRestorer restorer)
       throws SQLException {
     Map<RowKey, Token> tokens = new HashMap<>();
+    Catalog catalog = context.getCatalog();
     Map<Integer, List<RowKey>> keysByTable =
-        Multimaps.asMap(Multimaps.index(keys, RowKey::tableId));
-    for (Table table : context.getCatalog().getTables()) {
+        Multimaps.asMap(
+            Multimaps.index(
+                Iterables.filter(keys, key -> !catalog.isExpired(key)), RowKey::tableId));
+    for (Table table : catalog.getTables()) {
       List<RowKey> tableKeys = keysByTable.get(table.id());
       if (tableKeys != null && TableTokens.hasTokens(table)) {
         try {
@@ -126,7 +130,9 @@ final class TokenStore implements AutoCloseable {
       List<Transfer> live = new ArrayList<>();
       List<Transfer> absent = new ArrayList<>();
       for (Transfer transfer : transfers) {
-        if (transfer.key().tableId() == table.id() && failures.isDue(transfer, transfers.size())) {
+        if (transfer.key().tableId() == table.id()
+            && !catalog.isExpired(transfer.key())
+            && failures.isDue(transfer, transfers.size())) {
           (transfer.token().isLive() ? live : absent).add(transfer);
         }
       }

@@ -29,7 +29,6 @@ import org.rowship.platform.task.Signal;
  * Runs the steps of a {@link TokenNode}: it reads the database, and performs the node's actions.
  */
 final class TokenWorker {
-  private static final String TOPIC = "token1";
   private static final int MAX_MESSAGES_PER_BODY = 256;
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(4);
@@ -70,7 +69,7 @@ final class TokenWorker {
     context
         .router()
         .subscribe(
-            TOPIC,
+            TokenCodec.TOPIC,
             (senderId, body) -> {
               inbox.add(new Delivery(senderId, TokenCodec.decode(body)));
               signal.notifyWaiter();
@@ -157,7 +156,7 @@ final class TokenWorker {
 
   private void sendMessages(int officeId, List<TokenMessage> messages) {
     for (List<TokenMessage> part : Lists.partition(messages, MAX_MESSAGES_PER_BODY)) {
-      context.router().send(officeId, TOPIC, TokenCodec.encode(part));
+      context.router().send(officeId, TokenCodec.TOPIC, TokenCodec.encode(part));
     }
   }
 

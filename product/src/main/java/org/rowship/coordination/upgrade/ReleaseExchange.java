@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.version.FormatVersion;
@@ -15,11 +16,11 @@ import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.catalog.SchemaScripts;
 
-/** Floods each office's release through the tree. */
+/** Floods each office's release through the tree. A new link gets all entries, and then changes. */
 public final class ReleaseExchange {
   public static final Duration INTERVAL = Duration.ofMillis(250);
 
-  private static final Endpoint<Releases, Releases> ENDPOINT =
+  static final Endpoint<Releases, Releases> ENDPOINT =
       new Endpoint<>("release/exchange", Releases.class, Releases.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -32,12 +33,16 @@ public final class ReleaseExchange {
 
   private Map<Integer, OfficeRelease> storedReleases = Map.of();
 
-  record Releases(List<OfficeRelease> offices) {}
+  /**
+   * @param isDelta whether a request has only what has changed since the link's last one. Its reply
+   *     then has only the entries that supersede those. Null before format 4
+   */
+  record Releases(List<OfficeRelease> offices, @Nullable Boolean isDelta) {}
 
   public ReleaseExchange(Replication replication, Rpc rpc) {
     this.replication = replication;
     this.rpc = rpc;
-    rpc.register(ENDPOINT, (senderId, request) -> mergeReleases(request.offices()));
+    rpc.register(ENDPOINT, (senderId, request) -> handleRequest(request));
   }
 
   /** Returns the last known release of each office, by its ID. */
@@ -57,19 +62,37 @@ public final class ReleaseExchange {
             : SchemaScripts.findMissingFeatures(connection);
     Map<Integer, OfficeRelease> current = announceRelease(missingFeatures);
     if (!current.equals(storedReleases)) {
-      OfficeReleases.writeReleases(connection, current.values());
+      OfficeReleases.writeReleases(connection, listChanges(current, storedReleases));
       storedReleases = current;
     }
   }
 
-  private synchronized Releases mergeReleases(List<OfficeRelease> entries) {
+  private static List<OfficeRelease> listChanges(
+      Map<Integer, OfficeRelease> current, Map<Integer, OfficeRelease> earlier) {
+    return current.values().stream()
+        .filter(entry -> !entry.equals(earlier.get(entry.officeId())))
+        .toList();
+  }
+
+  private synchronized Releases handleRequest(Releases request) {
+    mergeReleases(request.offices());
+    return new Releases(
+        Boolean.TRUE.equals(request.isDelta())
+            ? request.offices().stream()
+                .filter(entry -> !entry.equals(releases.get(entry.officeId())))
+                .map(entry -> Objects.requireNonNull(releases.get(entry.officeId())))
+                .toList()
+            : List.copyOf(releases.values()),
+        request.isDelta());
+  }
+
+  private synchronized void mergeReleases(List<OfficeRelease> entries) {
     for (OfficeRelease entry : entries) {
       releases.merge(entry.officeId(), entry, (old, other) -> other.supersedes(old) ? other : old);
     }
-    return new Releases(List.copyOf(releases.values()));
   }
 
-  private synchronized Map<Integer, OfficeRelease> announceRelease(List<String> missingFeatures) {
+  synchronized Map<Integer, OfficeRelease> announceRelease(List<String> missingFeatures) {
     int officeId = replication.getOfficeId();
     OfficeRelease known = releases.get(officeId);
     OfficeRelease own =
@@ -91,8 +114,10 @@ public final class ReleaseExchange {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
   private void sendReleases(int receiverId, Map<Integer, OfficeRelease> current) {
-    if (!current.equals(sentReleases.put(receiverId, current))) {
-      rpc.callAsync(receiverId, ENDPOINT, new Releases(List.copyOf(current.values())), CALL_TIMEOUT)
+    Map<Integer, OfficeRelease> sent = sentReleases.put(receiverId, current);
+    List<OfficeRelease> changes = listChanges(current, sent == null ? Map.of() : sent);
+    if (!changes.isEmpty()) {
+      rpc.callAsync(receiverId, ENDPOINT, new Releases(changes, sent != null), CALL_TIMEOUT)
           .whenComplete((reply, failure) -> handleReply(receiverId, reply));
     }
   }

@@ -16,6 +16,8 @@ import org.rowship.core.version.VersionVector;
  * @param schemaVersionId names the columns of {@code values}
  * @param values the columns outside the key as a {@link RowImage}, or null for a delete
  * @param base the change that this one replaced
+ * @param unchangedColumns a {@link ColumnMask} of the values that equal those of the base. It is
+ *     only a hint for column deltas, and 0 if nothing is known
  */
 public record Change(
     RowKey key,
@@ -23,7 +25,8 @@ public record Change(
     byte @Nullable [] values,
     Stamp stamp,
     ChangeId base,
-    ChangeKind kind) {
+    ChangeKind kind,
+    long unchangedColumns) {
   /** The capture trigger refuses larger rows, which bounds the agent's memory. */
   public static final int MAX_IMAGE_BYTES = 32 << 20;
 
@@ -47,6 +50,16 @@ public record Change(
     this(key, schemaVersionId, values, stamp, base, ChangeKind.UNSPECIFIED);
   }
 
+  public Change(
+      RowKey key,
+      int schemaVersionId,
+      byte @Nullable [] values,
+      Stamp stamp,
+      ChangeId base,
+      ChangeKind kind) {
+    this(key, schemaVersionId, values, stamp, base, kind, 0);
+  }
+
   /** Returns a change that only names a row, for a lookup. */
   public static Change ofKey(RowKey key, int schemaVersionId) {
     return new Change(
@@ -61,6 +74,12 @@ public record Change(
     return newBase.equals(base)
         ? this
         : new Change(key, schemaVersionId, values, stamp, newBase, kind);
+  }
+
+  public Change withUnchangedColumns(long mask) {
+    return mask == unchangedColumns
+        ? this
+        : new Change(key, schemaVersionId, values, stamp, base, kind, mask);
   }
 
   public Change withStamp(Stamp newStamp) {

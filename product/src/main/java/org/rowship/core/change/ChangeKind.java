@@ -15,7 +15,10 @@ public record ChangeKind(boolean isEdit, @Nullable String newKey) {
 
   public static final ChangeKind UNSPECIFIED = new ChangeKind(false, null);
 
-  /** Only for a change whose stamp {@link Stamp#mayBeTransfer may be a transfer's}. */
+  /**
+   * Only for a change whose stamp {@link Stamp#mayBeTransfer may be a transfer's}, or whose table
+   * has a list of writers.
+   */
   public static final ChangeKind EDIT = new ChangeKind(true, null);
 
   public static ChangeKind ofKeyChange(String newKey) {

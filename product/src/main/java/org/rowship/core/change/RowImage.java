@@ -38,7 +38,12 @@ public final class RowImage {
   }
 
   public static void setColumnCount(byte[] image, int columnCount) {
-    INT.set(image, 0, columnCount);
+    setColumnCount(image, 0, columnCount);
+  }
+
+  /** The image starts at {@code imageOffset} of {@code bytes}. */
+  public static void setColumnCount(byte[] bytes, int imageOffset, int columnCount) {
+    INT.set(bytes, imageOffset, columnCount);
   }
 
   public static void setColumnHeader(byte[] image, int columnOffset, int typeOid, int length) {

@@ -10,7 +10,7 @@ import org.rowship.core.change.Change;
 /**
  * Encodes a list of changes as one block: its uncompressed size (0 if it is not compressed), the
  * schema version of each change, the stamps, and then the keys and the values of each schema
- * version. A {@link KindFrame} can follow.
+ * version. A {@link BlockTrailer} can follow.
  */
 public final class BlockCodec {
   /** The sum of {@link Change#getByteCount()} at which a writer ends a block. */
@@ -65,12 +65,12 @@ public final class BlockCodec {
       ImageColumns.encode(images.keys, output);
       ImageColumns.encode(images.values, output);
     }
-    byte[] kinds = KindFrame.encode(changes);
-    if (kinds.length == 0) {
+    byte[] trailer = BlockTrailer.encode(changes);
+    if (trailer.length == 0) {
       return Compression.compress(output);
     }
     byte[] frame = Compression.compressToFrame(output);
-    return ByteBuffer.allocate(frame.length + kinds.length).put(frame).put(kinds).array();
+    return ByteBuffer.allocate(frame.length + trailer.length).put(frame).put(trailer).array();
   }
 
   public static List<Change> decode(byte[] block) {

@@ -23,6 +23,11 @@ public final class Compression {
 
   private static final ContextPool<ZstdCompressCtx> COMPRESSORS =
       new ContextPool<>(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
+
+  /** Leaves few bytes as they are, so that a link can compress them with its earlier frames. */
+  private static final ContextPool<ZstdCompressCtx> FRAMERS =
+      new ContextPool<>(() -> new ZstdCompressCtx().setLevel(Zstd.minCompressionLevel()));
+
   private static final ContextPool<ZstdDecompressCtx> DECOMPRESSORS =
       new ContextPool<>(ZstdDecompressCtx::new);
 
@@ -46,7 +51,8 @@ public final class Compression {
     Encoder output = new Encoder(capacity + 10).writeUnsigned(size);
     int start = output.reserve(capacity);
     ByteBuffer frame = ByteBuffer.wrap(output.getBuffer(), start, capacity);
-    int end = COMPRESSORS.useContext(context -> writeFrame(context, plain, frame));
+    ContextPool<ZstdCompressCtx> contexts = size < MIN_COMPRESSED_BYTES ? FRAMERS : COMPRESSORS;
+    int end = contexts.useContext(context -> writeFrame(context, plain, frame));
     return Arrays.copyOf(output.getBuffer(), end);
   }
 

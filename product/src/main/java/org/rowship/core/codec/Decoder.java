@@ -68,7 +68,11 @@ public final class Decoder {
   }
 
   public byte[] readBytes() {
-    int start = skip(readCount("a byte count"));
+    return readRaw(readCount("a byte count"));
+  }
+
+  public byte[] readRaw(int length) {
+    int start = skip(length);
     return Arrays.copyOfRange(buffer, start, offset);
   }
 

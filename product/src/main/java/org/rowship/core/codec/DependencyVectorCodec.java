@@ -1,8 +1,5 @@
 package org.rowship.core.codec;
 
-import com.google.common.collect.ImmutableSortedMap;
-import java.util.HashMap;
-import java.util.Map;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.DependencyVector;
 
@@ -11,10 +8,10 @@ public final class DependencyVectorCodec {
   private DependencyVectorCodec() {}
 
   public static Encoder encode(DependencyVector vector, Encoder output) {
-    output.writeUnsigned(vector.countsByChannel().size());
-    vector
-        .countsByChannel()
-        .forEach((channel, count) -> output.writeUnsigned(channel).writeUnsigned(count));
+    output.writeUnsigned(vector.getEntryCount());
+    for (int index = 0; index < vector.getEntryCount(); index++) {
+      output.writeUnsigned(vector.getChannel(index)).writeUnsigned(vector.getCount(index));
+    }
     return output;
   }
 
@@ -24,16 +21,18 @@ public final class DependencyVectorCodec {
 
   public static DependencyVector decode(Decoder input) {
     int channelCount = input.readCount("dependency vector channels");
-    if (channelCount == 0) {
-      return DependencyVector.EMPTY;
+    DependencyVector.Builder vector =
+        new DependencyVector.Builder(Math.min(channelCount, Office.MAX_ID));
+    try {
+      for (int index = 0; index < channelCount; index++) {
+        vector.add(
+            input.readInt("a channel", Office.MAX_ID),
+            input.readLong("a dependency vector count", Long.MAX_VALUE));
+      }
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("invalid dependency vector", e);
     }
-    Map<Integer, Long> counts = new HashMap<>();
-    for (int index = 0; index < channelCount; index++) {
-      counts.put(
-          input.readInt("a channel", Office.MAX_ID),
-          input.readLong("a dependency vector count", Long.MAX_VALUE));
-    }
-    return new DependencyVector(ImmutableSortedMap.copyOf(counts));
+    return vector.build();
   }
 
   public static DependencyVector decode(byte[] encoded) {

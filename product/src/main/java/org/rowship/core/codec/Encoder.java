@@ -1,5 +1,6 @@
 package org.rowship.core.codec;
 
+import com.google.common.primitives.ImmutableIntArray;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.rowship.core.version.CounterSet;
@@ -9,6 +10,7 @@ import org.rowship.core.version.VersionVector;
 public final class Encoder {
   private byte[] buffer;
   private int size;
+  private ImmutableIntArray sectionEnds = ImmutableIntArray.of();
 
   public Encoder() {
     this(128);
@@ -46,6 +48,26 @@ public final class Encoder {
 
   public Encoder writeBytes(byte[] bytes) {
     return writeUnsigned(bytes.length).writeRaw(bytes, 0, bytes.length);
+  }
+
+  /** Like {@link #writeBytes(byte[])}, for the output of an encoder with {@code ends}. */
+  public Encoder writeBytes(byte[] bytes, ImmutableIntArray ends) {
+    writeBytes(bytes);
+    ends.forEach(end -> addSectionEnd(size - bytes.length + end));
+    return this;
+  }
+
+  /** Tells a compressor that the following bytes have another distribution. It writes nothing. */
+  void endSection() {
+    addSectionEnd(size);
+  }
+
+  private void addSectionEnd(int offset) {
+    sectionEnds = ImmutableIntArray.builder().addAll(sectionEnds).add(offset).build();
+  }
+
+  public ImmutableIntArray getSectionEnds() {
+    return sectionEnds;
   }
 
   public Encoder writeString(String text) {
@@ -86,6 +108,7 @@ public final class Encoder {
   /** Empties the encoder, and keeps at most {@code maxCapacity} bytes of its memory. */
   public void reset(int maxCapacity) {
     size = 0;
+    sectionEnds = ImmutableIntArray.of();
     if (buffer.length > maxCapacity) {
       buffer = new byte[maxCapacity];
     }

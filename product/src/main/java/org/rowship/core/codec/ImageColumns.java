@@ -14,7 +14,7 @@ import org.rowship.core.change.RowImage;
  */
 final class ImageColumns {
   private static final int MAX_TRANSPOSED_LENGTH = 16;
-  private static final int MAX_COLUMN_COUNT = 1664;
+  static final int MAX_COLUMN_COUNT = 1664;
 
   private final byte[] buffer;
   private final int imageCount;
@@ -53,6 +53,13 @@ final class ImageColumns {
     }
     byte[][] images = imageList.toArray(new byte[0][]);
     int[][] lengths = new int[RowImage.getColumnCount(images[0])][images.length];
+    for (byte[] image : images) {
+      if (RowImage.getColumnCount(image) != lengths.length) {
+        throw new MalformedDataException(
+            "rows of one schema version have %d and %d columns"
+                .formatted(lengths.length, RowImage.getColumnCount(image)));
+      }
+    }
     int[] offsets = createOffsets(images.length);
     output.writeUnsigned(lengths.length);
     for (int[] columnLengths : lengths) {
@@ -75,31 +82,60 @@ final class ImageColumns {
   }
 
   byte[][] createImages() {
-    int[][] lengths = new int[typeOids.length][];
     int[] valueSizes = new int[imageCount];
-    for (int column = 0; column < lengths.length; column++) {
-      lengths[column] = readLengths(new Decoder(buffer, lengthOffsets[column]), valueSizes);
+    int[][] lengths = readAllLengths(valueSizes);
+    byte[][] images = new byte[imageCount][];
+    for (int row = 0; row < imageCount; row++) {
+      images[row] = new byte[getHeaderBytes() + valueSizes[row]];
     }
-    byte[][] images = allocateImages(valueSizes);
-    int[] offsets = createOffsets(imageCount);
-    int position = valueOffset;
-    for (int column = 0; column < lengths.length; column++) {
-      position = readValues(position, typeOids[column], lengths[column], images, offsets);
-    }
+    fillImages(lengths, images, new int[imageCount]);
     return images;
+  }
+
+  /** Consecutive images, with the offset of each and of their end. */
+  record Packed(byte[] bytes, int[] offsets) {
+    byte[] copyImage(int row) {
+      return Arrays.copyOfRange(bytes, offsets[row], offsets[row + 1]);
+    }
+  }
+
+  Packed packImages() {
+    int[] valueSizes = new int[imageCount];
+    int[][] lengths = readAllLengths(valueSizes);
+    int[] offsets = new int[imageCount + 1];
+    for (int row = 0; row < imageCount; row++) {
+      offsets[row + 1] = offsets[row] + getHeaderBytes() + valueSizes[row];
+    }
+    byte[] bytes = new byte[offsets[imageCount]];
+    byte[][] targets = new byte[imageCount][];
+    Arrays.fill(targets, bytes);
+    fillImages(lengths, targets, Arrays.copyOf(offsets, imageCount));
+    return new Packed(bytes, offsets);
   }
 
   private int getHeaderBytes() {
     return FIRST_COLUMN_OFFSET + typeOids.length * COLUMN_HEADER_BYTES;
   }
 
-  private byte[][] allocateImages(int[] valueSizes) {
-    byte[][] images = new byte[imageCount][];
-    for (int row = 0; row < images.length; row++) {
-      images[row] = new byte[getHeaderBytes() + valueSizes[row]];
-      RowImage.setColumnCount(images[row], typeOids.length);
+  /** Returns the lengths by column, and adds them to {@code valueSizes}. */
+  private int[][] readAllLengths(int[] valueSizes) {
+    int[][] lengths = new int[typeOids.length][];
+    for (int column = 0; column < lengths.length; column++) {
+      lengths[column] = readLengths(new Decoder(buffer, lengthOffsets[column]), valueSizes);
     }
-    return images;
+    return lengths;
+  }
+
+  /** Writes each image to its array of {@code targets}, and advances its offset. */
+  private void fillImages(int[][] lengths, byte[][] targets, int[] offsets) {
+    for (int row = 0; row < imageCount; row++) {
+      RowImage.setColumnCount(targets[row], offsets[row], typeOids.length);
+      offsets[row] += FIRST_COLUMN_OFFSET;
+    }
+    int position = valueOffset;
+    for (int column = 0; column < lengths.length; column++) {
+      position = readValues(position, typeOids[column], lengths[column], targets, offsets);
+    }
   }
 
   private static int readLength(Decoder input) {

@@ -3,14 +3,12 @@ package org.rowship.core.codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.rowship.core.change.Change;
-import org.rowship.core.change.ChangeKind;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.version.ChangeId;
 
-/** A valid block whose rows are still in columns. Only {@link #createChanges()} copies them. */
+/** A valid block whose rows are still in columns. Parsing copies none of them. */
 public final class ParsedBlock {
   private static final int MAX_CHANGE_COUNT = 1 << 17;
 
@@ -42,12 +40,12 @@ public final class ParsedBlock {
   /** The keys and then the values of each group. */
   private final List<ImageColumns> columns = new ArrayList<>();
 
-  private final Map<Integer, ChangeKind> kindsByIndex;
+  private final BlockTrailer trailer;
 
   ParsedBlock(byte[] block, int maxBytes) {
     Decoder input = Compression.decompress(block, maxBytes);
     tags = readTags(input);
-    kindsByIndex = KindFrame.decode(block, tags.length);
+    trailer = new BlockTrailer(block, tags.length);
     stamps = new StampFields(tags.length, input);
     int freeCellCount = MAX_CELL_COUNT;
     for (Group group : groups) {
@@ -95,6 +93,19 @@ public final class ParsedBlock {
     return Arrays.asList(joinColumns(images));
   }
 
+  public PackedBlock packChanges() {
+    List<PackedBlock.Group> packed = new ArrayList<>();
+    for (int index = 0; index < groups.size(); index++) {
+      packed.add(
+          new PackedBlock.Group(
+              groups.get(index).tableId,
+              groups.get(index).schemaVersionId,
+              columns.get(2 * index).packImages(),
+              columns.get(2 * index + 1).packImages()));
+    }
+    return new PackedBlock(packed, tags, stamps, trailer);
+  }
+
   private Change[] joinColumns(byte[][][] images) {
     int[] nextRows = new int[images.length];
     Change[] changes = new Change[tags.length];
@@ -108,9 +119,8 @@ public final class ParsedBlock {
               tags[index] == keyIndex ? images[keyIndex + 1][nextRows[keyIndex + 1]++] : null,
               stamps.getStamp(index),
               stamps.getBase(index),
-              kindsByIndex.isEmpty()
-                  ? ChangeKind.UNSPECIFIED
-                  : kindsByIndex.getOrDefault(index, ChangeKind.UNSPECIFIED));
+              trailer.getKind(index),
+              trailer.getUnchangedColumns(index));
     }
     return changes;
   }

@@ -17,7 +17,8 @@ import org.rowship.core.version.VersionVector;
  *
  * <p>A candidate is usable if it is responsive, and its path omits this office and ends at a root
  * that ranks before it. So the offices that cannot reach the head office join below the first of
- * them, and no loop lasts. Without a usable candidate, the uplink is the parent.
+ * them, and no loop lasts. Without a usable candidate, the uplink is the parent. An office without
+ * rows advertises no path, so it can take them from any root.
  */
 public final class RouteSelector {
   /** How often each end of a connection states its flushed version vector. */
@@ -130,7 +131,7 @@ public final class RouteSelector {
   private boolean isUsable(List<Integer> path, Topology topology) {
     return !path.isEmpty()
         && !path.contains(officeId)
-        && topology.getRank(path.get(path.size() - 1)) < topology.getRank(officeId);
+        && (!hasRows || topology.getRank(path.get(path.size() - 1)) < topology.getRank(officeId));
   }
 
   /** Returns this office's ID if {@code candidateId} is unusable. */

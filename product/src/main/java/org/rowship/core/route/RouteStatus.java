@@ -29,7 +29,20 @@ public record RouteStatus(
   }
 
   /** {@code lastError} tells why there is no connection. */
-  public record Candidate(int officeId, State state, @Nullable String lastError) {}
+  public record Candidate(int officeId, State state, @Nullable String lastError) {
+    boolean isConnected() {
+      return state == State.READY || state == State.BEHIND;
+    }
+  }
+
+  /**
+   * Returns whether {@code officeId} has a connected fallback, and either a connected parent or
+   * another root. A move that it has missed then arrives once one of those reaches the head office.
+   */
+  public boolean canRelyOnRoute(int officeId) {
+    return candidates.stream().skip(1).anyMatch(Candidate::isConnected)
+        && (rootId != officeId || candidates.get(0).isConnected());
+  }
 
   /** Returns the status of an office that has not yet dialed anyone. */
   public static RouteStatus ofStart(int officeId, int parentId) {

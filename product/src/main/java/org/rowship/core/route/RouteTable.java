@@ -13,7 +13,7 @@ public final class RouteTable implements Supplier<Route> {
   private final Supplier<Topology> topology;
   private final Map<Integer, VersionVector> flushedByPeerId = new HashMap<>();
   private Map<Integer, Integer> uplinkIds = Map.of();
-  private @Nullable Route route;
+  private volatile @Nullable Route route;
   private volatile @Nullable RouteStatus status;
 
   public RouteTable(int officeId, Supplier<Topology> topology) {
@@ -23,12 +23,17 @@ public final class RouteTable implements Supplier<Route> {
 
   @Override
   @SuppressWarnings("ReferenceEquality") // The topology is replaced whenever it changes.
-  public synchronized Route get() {
-    Topology configured = topology.get();
-    if (route == null || route.getConfiguredTree() != configured) {
-      route = new Route(officeId, configured, uplinkIds);
-    }
-    return route;
+  public Route get() {
+    Route current = route;
+    return current != null && current.getConfiguredTree() == topology.get()
+        ? current
+        : updateRoute();
+  }
+
+  private synchronized Route updateRoute() {
+    Route updated = new Route(officeId, topology.get(), uplinkIds);
+    route = updated;
+    return updated;
   }
 
   /** Sets the uplinks that can differ from the parents, by the IDs of their offices. */

@@ -9,4 +9,8 @@ package org.rowship.core.segment;
  */
 public record ChannelPosition(long position, long rowTotal, long byteTotal) {
   public static final ChannelPosition START = new ChannelPosition(0, 0, 0);
+
+  public ChannelPosition selectLater(ChannelPosition other) {
+    return other.position > position ? other : this;
+  }
 }

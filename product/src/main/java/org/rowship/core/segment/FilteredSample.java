@@ -1,15 +1,10 @@
 package org.rowship.core.segment;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.change.Change;
+import org.rowship.core.change.Stamp;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.version.CounterBlocks;
@@ -25,22 +20,26 @@ public record FilteredSample(long counter, long editedAtMicros) {
   /**
    * Returns the samples of the highest block counter and the highest single counter, in that order.
    */
-  static List<FilteredSample> selectSamples(List<Change> changes) {
+  static List<FilteredSample> selectSamples(List<Stamp> stamps) {
     return selectLastSamples(
         Lists.transform(
-            changes,
-            change -> new FilteredSample(change.id().counter(), change.stamp().editedAtMicros())));
+            stamps, stamp -> new FilteredSample(stamp.id().counter(), stamp.editedAtMicros())));
   }
 
   /** Starts with the first sample of {@code primary}, which its origin archives for the segment. */
   static List<FilteredSample> merge(List<FilteredSample> primary, List<FilteredSample> others) {
-    Set<FilteredSample> samples = new LinkedHashSet<>();
-    Iterables.addAll(samples, Iterables.limit(Iterables.concat(primary, others), 1));
-    samples.addAll(selectLastSamples(Iterables.concat(primary, others)));
-    return List.copyOf(samples);
+    List<FilteredSample> samples = new ArrayList<>(primary.size() + others.size());
+    samples.addAll(primary);
+    samples.addAll(others);
+    List<FilteredSample> merged = selectLastSamples(samples);
+    if (!samples.isEmpty()) {
+      merged.remove(samples.get(0));
+      merged.add(0, samples.get(0));
+    }
+    return merged;
   }
 
-  private static List<FilteredSample> selectLastSamples(Iterable<FilteredSample> samples) {
+  private static List<FilteredSample> selectLastSamples(List<FilteredSample> samples) {
     @Nullable FilteredSample[] lastSamples = new FilteredSample[2];
     for (FilteredSample sample : samples) {
       int index = sample.counter >= CounterBlocks.FIRST_COUNTER ? 0 : 1;
@@ -49,7 +48,13 @@ public record FilteredSample(long counter, long editedAtMicros) {
         lastSamples[index] = sample;
       }
     }
-    return Arrays.stream(lastSamples).filter(Objects::nonNull).toList();
+    List<FilteredSample> selected = new ArrayList<>(MAX_COUNT);
+    for (FilteredSample sample : lastSamples) {
+      if (sample != null) {
+        selected.add(sample);
+      }
+    }
+    return selected;
   }
 
   static void encode(List<FilteredSample> samples, Encoder output) {

@@ -31,10 +31,7 @@ public final class LogCheckpoints {
       checkpoint
           .getResumePoint(mark.versionVector())
           .positions()
-          .forEach(
-              (channel, end) ->
-                  positions.merge(
-                      channel, end, (old, next) -> next.position() > old.position() ? next : old));
+          .forEach((channel, end) -> positions.merge(channel, end, ChannelPosition::selectLater));
     }
     return new Mark(positions, mark.versionVector());
   }

@@ -43,7 +43,7 @@ public record Segment(
    * Changes beyond one block's target size go to a chunked payload. The factor allows for large
    * stamps.
    */
-  private static final int MAX_INLINE_BYTES = 8 * BlockCodec.TARGET_BYTES;
+  public static final int MAX_INLINE_BYTES = 8 * BlockCodec.TARGET_BYTES;
 
   /**
    * The least {@code rowCount} for which a receiver tries a table exchange, in every release. Below
@@ -156,6 +156,25 @@ public record Segment(
         imageBytes,
         new byte[0],
         blockPayload,
+        dependencyVector,
+        filteredSamples);
+  }
+
+  /** Returns this segment with a copy of its chunked payload. */
+  public Segment withPayload(ChunkedPayload copy) {
+    return new Segment(
+        origin, counters, rowCount, imageBytes, block, copy, dependencyVector, filteredSamples);
+  }
+
+  /** Returns this segment with other inline changes, which must be as many. */
+  public Segment withBlock(byte[] newBlock, long newImageBytes) {
+    return new Segment(
+        origin,
+        counters,
+        rowCount,
+        newImageBytes,
+        newBlock,
+        chunkedPayload,
         dependencyVector,
         filteredSamples);
   }

@@ -24,6 +24,7 @@ public final class SegmentFilter {
   private DependencyVector dependencyVector = DependencyVector.EMPTY;
   private List<FilteredSample> samples = List.of();
   private boolean hasDroppedChanges;
+  private boolean hasSharedChanges;
   private long imageBytes;
 
   public SegmentFilter(Subscription subscription) {
@@ -45,7 +46,7 @@ public final class SegmentFilter {
                 && (first.origin() != segment.origin()
                     || counters.getBoundCount() > MAX_JOINED_BOUND_COUNT
                     || (!held.isEmpty() && imageBytes + Change.sumByteCounts(held) > maxImageBytes)
-                    || Segment.startsSegment(held, isObserved))
+                    || (!held.isEmpty() && Segment.startsSegment(held, isObserved)))
             ? takeSegment()
             : null;
     if (first == null) {
@@ -64,11 +65,16 @@ public final class SegmentFilter {
     }
     samples = FilteredSample.merge(index.getSamples(), samples);
     hasDroppedChanges |= held.size() < index.getChangeCount();
+    hasSharedChanges |= index.hasSharedChanges();
     return earlier;
   }
 
-  public boolean hasChanges() {
-    return !changes.isEmpty();
+  public int getChangeCount() {
+    return changes.size();
+  }
+
+  public boolean hasSharedChanges() {
+    return hasSharedChanges;
   }
 
   /** Returns what was added since the last segment was returned, or null if that is nothing. */
@@ -88,6 +94,7 @@ public final class SegmentFilter {
     dependencyVector = DependencyVector.EMPTY;
     samples = List.of();
     hasDroppedChanges = false;
+    hasSharedChanges = false;
     imageBytes = 0;
     return segment;
   }

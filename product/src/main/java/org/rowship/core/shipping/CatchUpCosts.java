@@ -1,13 +1,20 @@
 package org.rowship.core.shipping;
 
+import com.google.common.primitives.Doubles;
+
 /**
  * Estimates how long a peer needs for a backlog, by replay and by a snapshot transfer. The apply
  * costs are those of a 4-core office; see journal/table-exchange.md.
  *
  * @param linkBytesPerSecond infinite until the link is measured
+ * @param heldShare the share of the changes that the peer holds, which is 1 for a full office
  */
-public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPerSecond) {
+public record CatchUpCosts(
+    long changeCount, long byteCount, double linkBytesPerSecond, double heldShare) {
   private static final double REPLAY_SECONDS_PER_CHANGE = 20e-6;
+
+  /** The sender reads the whole backlog for a partial office, and only its rows for a snapshot. */
+  private static final double FILTER_SECONDS_PER_CHANGE = 1.5e-6;
 
   /**
    * Replay delivers each change, so it is kept unless it is slower than this and than twice a
@@ -26,7 +33,9 @@ public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPer
 
   /** Assumes that the backlog has touched as many of the {@code tableRowCount} rows as it can. */
   public boolean isSnapshotMuchFaster(long tableRowCount, boolean canExchange) {
-    MergeCosts merge = new MergeCosts(Math.min(changeCount, tableRowCount), 0, tableRowCount);
+    MergeCosts merge =
+        new MergeCosts(
+            countHeld(Math.min(changeCount, tableRowCount)), 0, countHeld(tableRowCount));
     double linkSeconds = estimateLinkSeconds(merge.snapshotRowCount());
     double seconds =
         canExchange
@@ -36,7 +45,15 @@ public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPer
   }
 
   private double estimateReplaySeconds() {
-    return Math.max(REPLAY_SECONDS_PER_CHANGE * changeCount, estimateLinkSeconds(changeCount));
+    long heldCount = countHeld(changeCount);
+    return Doubles.max(
+        FILTER_SECONDS_PER_CHANGE * changeCount,
+        REPLAY_SECONDS_PER_CHANGE * heldCount,
+        estimateLinkSeconds(heldCount));
+  }
+
+  private long countHeld(long rowCount) {
+    return Math.round(heldShare * rowCount);
   }
 
   private double estimateLinkSeconds(long rowCount) {

@@ -2,6 +2,7 @@ package org.rowship.core.shipping;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
@@ -22,16 +23,19 @@ import org.rowship.core.version.VersionVector;
  * @param unacknowledged the sender's own changes that the neighbor has never acknowledged
  * @param pendingClaims the neighbor's own changes that the sender lacks, and that its other
  *     neighbors claim
+ * @param markerDigests the sender's markers, by their creator's ID. It has an entry for the sender
+ *     if that passes markers
  */
 public record History(
     List<Sample> samples,
     List<Integer> movedOfficeIds,
     VersionVector unacknowledged,
-    VersionVector pendingClaims) {
+    VersionVector pendingClaims,
+    Map<Integer, MarkerDigest> markerDigests) {
   public static final History EMPTY =
-      new History(List.of(), List.of(), VersionVector.EMPTY, VersionVector.EMPTY);
+      new History(List.of(), List.of(), VersionVector.EMPTY, VersionVector.EMPTY, Map.of());
 
-  private static final int VECTOR_COUNT = 2;
+  private static final int VECTOR_COUNT = 3;
 
   /** A change ID with the edit time of its change, or with {@link #CLOSED_GAP}. */
   public record Sample(ChangeId id, long editedAtMicros) {
@@ -49,6 +53,11 @@ public record History(
     }
   }
 
+  /** Returns false for a peer of format 3, and for the session with a retired office. */
+  public boolean passesMarkers() {
+    return !markerDigests.isEmpty();
+  }
+
   /** Returns the samples that {@link #getContradictedChanges} reads as {@code changes}. */
   public static List<Sample> encodeContradictedChanges(VersionVector changes) {
     List<Sample> bounds = new ArrayList<>();
@@ -61,6 +70,13 @@ public record History(
           }
         });
     return bounds;
+  }
+
+  /** Omits the bounds of {@link #getContradictedChanges}, which differ from every change. */
+  public List<Sample> listComparableSamples() {
+    return samples.stream()
+        .filter(sample -> sample.editedAtMicros() != Sample.CONTRADICTED_BOUND)
+        .toList();
   }
 
   public VersionVector getContradictedChanges() {
@@ -82,7 +98,7 @@ public record History(
     return changes.build();
   }
 
-  void encode(Encoder output) {
+  private static void encodeSamples(List<Sample> samples, Encoder output) {
     output.writeUnsigned(samples.size());
     for (Sample sample : samples) {
       output
@@ -90,30 +106,47 @@ public record History(
           .writeUnsigned(sample.id().counter())
           .writeSigned(sample.editedAtMicros());
     }
+  }
+
+  void encode(Encoder output) {
+    encodeSamples(samples, output);
     output.writeUnsigned(movedOfficeIds.size());
     movedOfficeIds.forEach(output::writeUnsigned);
     // Format 3 sends no vectors, and ignores those of office 0.
     output.writeUnsigned(VECTOR_COUNT);
     output.writeUnsigned(Office.NONE).writeVersionVector(unacknowledged);
     output.writeUnsigned(Office.NONE).writeVersionVector(pendingClaims);
+    output
+        .writeUnsigned(Office.NONE)
+        .writeVersionVector(MarkerDigest.toVersionVector(markerDigests));
   }
 
-  static History decode(Decoder input) {
+  private static List<Sample> decodeSamples(Decoder input) {
     List<Sample> samples = new ArrayList<>();
     for (int count = input.readCount("a sample count"); count > 0; count--) {
       samples.add(
           new Sample(new ChangeId(input.readUnsigned(), input.readUnsigned()), input.readSigned()));
     }
+    return samples;
+  }
+
+  static History decode(Decoder input) {
+    List<Sample> samples = decodeSamples(input);
     List<Integer> movedOfficeIds = new ArrayList<>();
     for (int count = input.readCount("an office count"); count > 0; count--) {
       movedOfficeIds.add(input.readInt("an office ID", Office.MAX_ID));
     }
-    VersionVector[] vectors = {VersionVector.EMPTY, VersionVector.EMPTY};
+    VersionVector[] vectors = {VersionVector.EMPTY, VersionVector.EMPTY, VersionVector.EMPTY};
     int vectorCount = input.readInt("a vector count", VECTOR_COUNT);
     for (int index = 0; index < vectorCount; index++) {
       input.readInt("a vector's office ID", Office.NONE);
       vectors[index] = input.readVersionVector();
     }
-    return new History(samples, movedOfficeIds, vectors[0], vectors[1]);
+    return new History(
+        samples,
+        movedOfficeIds,
+        vectors[0],
+        vectors[1],
+        MarkerDigest.fromVersionVector(vectors[2]));
   }
 }

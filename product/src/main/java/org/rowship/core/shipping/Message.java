@@ -1,5 +1,6 @@
 package org.rowship.core.shipping;
 
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ public sealed interface Message {
 
   /** Negotiates or describes a snapshot transfer. */
   sealed interface SnapshotMessage extends Message {}
+
+  /** Belongs to the column deltas of a thin link. Each end accepts them at any time. */
+  sealed interface DeltaMessage extends Message {}
 
   /**
    * What the sender states before anything is shipped. {@link HelloExchange} delivers it.
@@ -85,8 +89,15 @@ public sealed interface Message {
   /** A hello with only the changed origins of both sides, and a digest of the others. */
   record ShortHello(Hello hello, VersionVector.Digest omitted) implements HandshakeMessage {}
 
-  /** The sender has logged the first {@code frameCount} frames, the last in this time. */
-  record Acknowledgement(long frameCount, int handlingMicros) implements Message {}
+  /**
+   * The sender has logged the first {@code frameCount} frames, the last in this time. Without
+   * {@code isLogged} they have only arrived, which it states for the frames of a thin link.
+   */
+  record Acknowledgement(long frameCount, int handlingMicros, boolean isLogged) implements Message {
+    public Acknowledgement(long frameCount, int handlingMicros) {
+      this(frameCount, handlingMicros, true);
+    }
+  }
 
   /**
    * How the sender's version vector has grown.
@@ -107,8 +118,45 @@ public sealed interface Message {
       @Nullable VersionVector unapplied)
       implements Message {}
 
+  /**
+   * Markers that the receiver may lack. It is the first message of its frame.
+   *
+   * @param confirmedIds the receiver's markers that the sender has checked since its last such
+   *     message
+   * @param isComplete whether the sender has now sent all that it had at the handshake
+   */
+  record Markers(List<Marker> markers, List<Long> confirmedIds, boolean isComplete)
+      implements Message {}
+
   /** A segment. The chunks of its chunked payload precede it. */
   record SegmentData(Segment segment) implements Message {}
+
+  /** Stands for a {@link SegmentData} of each of its segments. Batches are numbered from 0. */
+  record DeltaBatch(byte[] body, ImmutableIntArray sectionEnds) implements DeltaMessage {
+    /** The section ends only guide the sender's {@link FrameCompressor}, and are not sent. */
+    public DeltaBatch(byte[] body) {
+      this(body, ImmutableIntArray.of());
+    }
+  }
+
+  /**
+   * Stands for the {@link Chunk}s of one block, whose changes are the only segment of {@code
+   * batch}.
+   */
+  record PayloadBlock(long payloadId, int firstIndex, int chunkCount, DeltaBatch batch)
+      implements DeltaMessage {}
+
+  /** The sender cannot rebuild the changes of a batch that have these ascending indexes. */
+  record RowRequest(long batchNumber, List<Integer> indexes) implements DeltaMessage {}
+
+  /** The whole rows of the oldest unanswered {@link RowRequest}. */
+  record RowReply(byte[] block) implements DeltaMessage {}
+
+  /** The sender's base has differed in {@code columns}, a mask, which a delta had omitted. */
+  record ColumnMismatch(int schemaVersionId, long columns) implements DeltaMessage {}
+
+  /** Whether the sender could relay large batches unchanged, if they had models of their own. */
+  record BatchPreference(boolean prefersStandalone) implements DeltaMessage {}
 
   record Chunk(long payloadId, int index, byte[] bytes) implements Message {}
 

@@ -34,7 +34,7 @@ public final class MessageCodec {
       HandshakeCodec.encode(handshake, output);
     } else if (message instanceof Acknowledgement acknowledgement) {
       output
-          .writeUnsigned(ACKNOWLEDGEMENT)
+          .writeUnsigned(acknowledgement.isLogged() ? ACKNOWLEDGEMENT : MessageTypes.ARRIVAL)
           .writeUnsigned(acknowledgement.frameCount())
           .writeUnsigned(acknowledgement.handlingMicros());
     } else if (message instanceof Progress progress) {
@@ -50,6 +50,12 @@ public final class MessageCodec {
       }
     } else if (message instanceof SegmentData data) {
       data.segment().encode(output.writeUnsigned(SEGMENT));
+    } else if (message instanceof Message.Markers markers) {
+      output.writeUnsigned(MessageTypes.MARKERS).writeUnsigned(markers.markers().size());
+      markers.markers().forEach(marker -> marker.encode(output));
+      output.writeUnsigned(markers.confirmedIds().size());
+      markers.confirmedIds().forEach(output::writeUnsigned);
+      output.writeBoolean(markers.isComplete());
     } else if (message instanceof Chunk chunk) {
       output
           .writeUnsigned(CHUNK)
@@ -58,6 +64,8 @@ public final class MessageCodec {
           .writeBytes(chunk.bytes());
     } else if (message instanceof Message.SnapshotMessage snapshot) {
       SnapshotCodec.encode(snapshot, output);
+    } else if (message instanceof Message.DeltaMessage delta) {
+      DeltaMessageCodec.encode(delta, output);
     } else if (message instanceof Routed routed) {
       output
           .writeUnsigned(ROUTED)
@@ -69,7 +77,7 @@ public final class MessageCodec {
   }
 
   public static boolean isAcknowledgement(byte[] frame) {
-    return frame.length > 0 && frame[0] == ACKNOWLEDGEMENT;
+    return frame.length > 0 && (frame[0] == ACKNOWLEDGEMENT || frame[0] == MessageTypes.ARRIVAL);
   }
 
   /** Decodes and validates a whole frame, so that a malformed one has no partial effect. */
@@ -95,10 +103,11 @@ public final class MessageCodec {
           MessageTypes.PARTIAL_HELLO,
           MessageTypes.PARTIAL_SHORT_HELLO ->
           HandshakeCodec.decode(type, input);
-      case ACKNOWLEDGEMENT ->
+      case ACKNOWLEDGEMENT, MessageTypes.ARRIVAL ->
           new Acknowledgement(
               input.readLong("a frame count", Long.MAX_VALUE),
-              input.readInt("a handling time", Integer.MAX_VALUE));
+              input.readInt("a handling time", Integer.MAX_VALUE),
+              type == ACKNOWLEDGEMENT);
       case PROGRESS ->
           new Progress(
               input.readBoolean(),
@@ -106,7 +115,15 @@ public final class MessageCodec {
               input.readVersionVector(),
               input.readVersionVector(),
               input.readBoolean() ? input.readVersionVector() : null);
-      case SEGMENT -> decodeSegment(input);
+      case SEGMENT -> validateSegment(Segment.decode(input));
+      case MessageTypes.DELTA_BATCH,
+          MessageTypes.ROW_REQUEST,
+          MessageTypes.ROW_REPLY,
+          MessageTypes.PAYLOAD_BLOCK,
+          MessageTypes.BATCH_PREFERENCE,
+          MessageTypes.COLUMN_MISMATCH ->
+          DeltaMessageCodec.decode(type, input);
+      case MessageTypes.MARKERS -> decodeMarkers(input);
       case CHUNK ->
           new Chunk(
               input.readUnsigned(),
@@ -123,8 +140,20 @@ public final class MessageCodec {
     };
   }
 
-  private static SegmentData decodeSegment(Decoder input) {
-    Segment segment = Segment.decode(input);
+  private static Message.Markers decodeMarkers(Decoder input) {
+    List<Marker> markers = new ArrayList<>();
+    for (int count = input.readCount("a marker count"); count > 0; count--) {
+      markers.add(Marker.decode(input));
+    }
+    List<Long> confirmedIds = new ArrayList<>();
+    for (int count = input.readCount("a marker ID count"); count > 0; count--) {
+      confirmedIds.add(input.readUnsigned());
+    }
+    return new Message.Markers(markers, confirmedIds, input.readBoolean());
+  }
+
+  /** Throws {@link MalformedDataException} unless a peer may send {@code segment}. */
+  public static SegmentData validateSegment(Segment segment) {
     if (segment.getChannel() < 1 || segment.getChannel() > Office.MAX_ID) {
       throw new MalformedDataException(
           "a segment comes from office "

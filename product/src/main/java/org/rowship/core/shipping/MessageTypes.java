@@ -2,8 +2,8 @@ package org.rowship.core.shipping;
 
 /**
  * The number that precedes each {@link Message}. A peer of format 3 knows those up to 13. Format 4
- * assigns 20 to 29 to row subsets, 30 to 39 to link encodings and 40 to 49 to routes. 127 is {@link
- * FrameCompressor#COMPRESSED_FRAME}.
+ * assigns 20 to 29 to row subsets, 30 to 39 to link encodings and 40 to 49 to routes. 126 and 127
+ * start a frame of a {@link FrameStream}.
  */
 final class MessageTypes {
   static final int HELLO = 1;
@@ -19,11 +19,22 @@ final class MessageTypes {
   static final int SHORT_HELLO = 11;
   static final int SNAPSHOT_GROWTH = 12;
   static final int SNAPSHOT_PREFERENCE = 13;
+  static final int MARKERS = 14;
 
   /** Each of these is a subscription, followed by the fields of the message without the prefix. */
   static final int PARTIAL_HELLO = 20;
 
   static final int PARTIAL_SHORT_HELLO = 21;
+
+  static final int DELTA_BATCH = 30;
+  static final int ROW_REQUEST = 31;
+  static final int ROW_REPLY = 32;
+  static final int COLUMN_MISMATCH = 33;
+  static final int PAYLOAD_BLOCK = 34;
+  static final int BATCH_PREFERENCE = 35;
+
+  /** An acknowledgement of frames that are not logged yet. */
+  static final int ARRIVAL = 39;
 
   private MessageTypes() {}
 }

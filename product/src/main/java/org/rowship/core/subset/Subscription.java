@@ -59,6 +59,13 @@ public final class Subscription {
     return new Subscription(ImmutableSortedSet.copyOf(values));
   }
 
+  /** Returns the subscription that holds each key that one of {@code subscriptions} holds. */
+  public static Subscription union(List<Subscription> subscriptions) {
+    ImmutableSortedSet.Builder<String> values = ImmutableSortedSet.naturalOrder();
+    subscriptions.forEach(subscription -> values.addAll(subscription.values));
+    return subscriptions.contains(NONE) ? NONE : new Subscription(values.build());
+  }
+
   public boolean isPartial() {
     return !values.isEmpty();
   }

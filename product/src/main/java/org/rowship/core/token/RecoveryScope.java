@@ -126,7 +126,7 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
   /** A pair ends when its row is replaced, or when one of its offices is retired. */
   private Set<Integer> findFallbackLinkedIds(int officeId, Set<Long> settledIds) {
     Set<Integer> linkedIds = new HashSet<>();
-    for (FallbackRow row : topology.fallbacks().getRows()) {
+    for (FallbackRow row : topology.fallbacks().getRowsNaming(officeId)) {
       if (settledIds.contains(row.id()) && topology.fallbacks().isReplaced(row)) {
         continue;
       }

@@ -18,6 +18,8 @@ import org.rowship.core.topology.Office;
 
 /** The wire format of a list of {@link TokenMessage}s. The routing topic carries its version. */
 public final class TokenCodec {
+  public static final String TOPIC = "token1";
+
   private static final int REQUEST = 0;
   private static final int CANCEL_REQUEST = 1;
   private static final int RECALL = 2;

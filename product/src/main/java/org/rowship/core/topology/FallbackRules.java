@@ -108,6 +108,11 @@ public final class FallbackRules {
     return changes;
   }
 
+  /** Returns {@code topology} with the default fallbacks that the head office would store. */
+  public static Topology addDefaults(Topology topology) {
+    return topology.withFallbacks(topology.fallbacks().addRows(findDefaultChanges(topology)));
+  }
+
   private static List<Integer> selectDefaults(Topology topology, List<Office> hubs, Office office) {
     List<Office> standbys = hubs.stream().filter(hub -> topology.isStandby(hub.id())).toList();
     int headId = topology.getHead().id();
@@ -141,8 +146,7 @@ public final class FallbackRules {
 
   /** Returns how many children of {@code parentId} have {@code hub} as a fallback. */
   private static long countUsers(Topology topology, Office hub, int parentId) {
-    return topology.offices().stream()
-        .filter(office -> office.parentId() == parentId)
+    return topology.listChildren(parentId).stream()
         .filter(office -> topology.getFallbackIds(office.id()).contains(hub.id()))
         .count();
   }
@@ -155,8 +159,7 @@ public final class FallbackRules {
   }
 
   private static boolean hasChildren(Topology topology, Office office) {
-    return topology.offices().stream()
-        .anyMatch(child -> child.parentId() == office.id() && !child.retired());
+    return topology.listChildren(office.id()).stream().anyMatch(child -> !child.retired());
   }
 
   private static void checkActive(Office office) {

@@ -1,5 +1,6 @@
 package org.rowship.core.topology;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -20,10 +21,22 @@ public final class Fallbacks {
 
   private final List<FallbackRow> rows;
   private final Map<Integer, FallbackRow> currentRowsByOfficeId = new TreeMap<>();
+  private final ImmutableSetMultimap<Integer, FallbackRow> rowsByNamedId;
 
   public Fallbacks(Collection<FallbackRow> rows) {
     this.rows = rows.stream().distinct().sorted(ROW_ORDER).toList();
     this.rows.forEach(row -> currentRowsByOfficeId.put(row.officeId(), row));
+    ImmutableSetMultimap.Builder<Integer, FallbackRow> index = ImmutableSetMultimap.builder();
+    for (FallbackRow row : this.rows) {
+      index.put(row.officeId(), row);
+      row.fallbackIds().forEach(id -> index.put(id, row));
+    }
+    rowsByNamedId = index.build();
+  }
+
+  /** Returns the current and former rows of {@code officeId}, and those with it as a fallback. */
+  public Collection<FallbackRow> getRowsNaming(int officeId) {
+    return rowsByNamedId.get(officeId);
   }
 
   /** Returns the rows in force and the replaced ones. */

@@ -28,6 +28,9 @@ public final class MembershipState implements Supplier<Topology> {
   private final Map<Integer, Duration> unknownDialerDeadlines = new HashMap<>();
   private Duration elapsed = Duration.ZERO;
 
+  /** Whether a member has refused this office as retired, and none has admitted it since. */
+  private boolean isRefusedAsRetired;
+
   /** The part of the state that outlasts the agent, and a restore of the database alone. */
   public record Saved(List<OfficeRow> rows, List<OfficeKey> keys, State confirmation) {
     public static final Saved EMPTY = new Saved(List.of(), List.of(), State.CONFIRMED);
@@ -143,6 +146,12 @@ public final class MembershipState implements Supplier<Topology> {
         isDialed
             ? Admission.decideByTree(get(), officeId, peerId, /* acceptsLateEdits= */ true)
             : Admission.decideByTree(get(), peerId, officeId, tree.acceptsLateEdits(peerId));
+    if (isRefusedAsRetired && !isDialed && admission instanceof Admission.LateEdits) {
+      // The peer would take its edits for delivered, and stop looking for the network.
+      return new Admission.Refused(
+          CloseReason.ofText(
+              get().getName(officeId) + " is retired too, and cannot pass on late edits"));
+    }
     String lostRefusal =
         findLostRefusal(peerId, !isDialed && admission instanceof Admission.LateEdits);
     if (lostRefusal != null) {
@@ -170,6 +179,7 @@ public final class MembershipState implements Supplier<Topology> {
     if (!isActiveMember(peer)) {
       return;
     }
+    isRefusedAsRetired = false;
     recordKeys(revocations.keys());
     recordPromotions(revocations.promotions());
     if (confirmation.getState() != State.CONFIRMED) {
@@ -179,8 +189,13 @@ public final class MembershipState implements Supplier<Topology> {
     }
   }
 
-  /** Takes the key and the promotions that {@code peer} has named as it closed a connection. */
+  /**
+   * Takes the key, the promotions and the retirement that {@code peer} has named as it closed a
+   * connection.
+   */
   public synchronized void recordRefusal(OfficeKey peer, CloseReason reason) {
+    isRefusedAsRetired |=
+        isActiveMember(peer) && reason.statesRetirementOf(get().getName(officeId));
     OfficeKey key = reason.key();
     if (key != null && isActiveMember(peer)) {
       recordKeys(List.of(key));

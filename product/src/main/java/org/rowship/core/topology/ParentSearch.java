@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,14 +83,12 @@ public final class ParentSearch {
     List<Office> offices = new ArrayList<>(topology.offices());
     offices.addAll(fileOffices);
     Set<String> endpoints = new HashSet<>();
+    Set<Integer> parentIds = offices.stream().map(Office::parentId).collect(Collectors.toSet());
     List<Office> candidates = new ArrayList<>();
     List<Office> childless = new ArrayList<>();
     for (Office office : offices) {
       if (office.address() != null && endpoints.add(getEndpoint(office)) && !office.retired()) {
-        (offices.stream().anyMatch(child -> child.parentId() == office.id())
-                ? candidates
-                : childless)
-            .add(office);
+        (parentIds.contains(office.id()) ? candidates : childless).add(office);
       }
     }
     Collections.rotate(childless, searchCount * CHILDLESS_CANDIDATE_COUNT);

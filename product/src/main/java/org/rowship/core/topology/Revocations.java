@@ -1,6 +1,8 @@
 package org.rowship.core.topology;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Whom an office no longer admits. Neighbors tell each other before they exchange changes, so it
@@ -16,5 +18,15 @@ public record Revocations(
   public Revocations {
     keys = List.copyOf(keys);
     retirements = List.copyOf(retirements);
+  }
+
+  /**
+   * Omits the keys that {@code sent} had. The receiver merges keys, and each join would otherwise
+   * send those of all offices over each link.
+   */
+  public Revocations subtractKeys(Revocations sent) {
+    Set<OfficeKey> sentKeys = new HashSet<>(sent.keys);
+    return new Revocations(
+        keys.stream().filter(key -> !sentKeys.contains(key)).toList(), retirements, promotions);
   }
 }

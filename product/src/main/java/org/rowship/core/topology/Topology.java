@@ -13,7 +13,7 @@ import org.rowship.core.subset.Subscription;
  */
 public record Topology(List<Office> offices, Fallbacks fallbacks) {
   public Topology {
-    offices = List.copyOf(offices);
+    offices = OfficeList.copyOf(offices);
   }
 
   /** Creates a tree without fallbacks. */
@@ -30,12 +30,7 @@ public record Topology(List<Office> offices, Fallbacks fallbacks) {
   }
 
   public @Nullable Office findOffice(int officeId) {
-    for (Office office : offices) {
-      if (office.id() == officeId) {
-        return office;
-      }
-    }
-    return null;
+    return OfficeList.copyOf(offices).findOffice(officeId);
   }
 
   public @Nullable Office findOffice(String name) {
@@ -49,14 +44,16 @@ public record Topology(List<Office> offices, Fallbacks fallbacks) {
   }
 
   public List<Office> getActiveOffices() {
-    return offices.stream().filter(office -> !office.retired()).toList();
+    return OfficeList.copyOf(offices).getActiveOffices();
+  }
+
+  /** Returns the children of {@code parentId}, including retired ones. */
+  public List<Office> listChildren(int parentId) {
+    return OfficeList.copyOf(offices).getChildren(parentId);
   }
 
   public Office getHead() {
-    return offices.stream()
-        .filter(office -> office.parentId() == Office.NONE)
-        .findFirst()
-        .orElseThrow();
+    return listChildren(Office.NONE).stream().findFirst().orElseThrow();
   }
 
   /** Returns {@link Subscription#NONE} for a full or unknown office. */
@@ -80,8 +77,8 @@ public record Topology(List<Office> offices, Fallbacks fallbacks) {
     if (getParentId(officeId) != Office.NONE) {
       neighborIds.add(getParentId(officeId));
     }
-    for (Office office : offices) {
-      if (office.parentId() == officeId && !office.retired()) {
+    for (Office office : listChildren(officeId)) {
+      if (!office.retired()) {
         neighborIds.add(office.id());
       }
     }
@@ -119,11 +116,9 @@ public record Topology(List<Office> offices, Fallbacks fallbacks) {
   public List<Integer> getCandidateNeighborIds(int officeId) {
     Set<Integer> ids = new LinkedHashSet<>(getNeighborIds(officeId));
     ids.addAll(getFallbackIds(officeId));
-    for (Office office : offices) {
-      // The first condition only saves the searches of the second.
-      if (fallbacks.getCurrentRow(office.id()).fallbackIds().contains(officeId)
-          && getFallbackIds(office.id()).contains(officeId)) {
-        ids.add(office.id());
+    for (FallbackRow row : fallbacks.getRowsNaming(officeId)) {
+      if (getFallbackIds(row.officeId()).contains(officeId)) {
+        ids.add(row.officeId());
       }
     }
     return List.copyOf(ids);

@@ -65,10 +65,15 @@ public final class VersionVector {
   /** Returns the number of counters of each office that has any. */
   public Map<Integer, Long> countByOffice() {
     Map<Integer, Long> counts = new HashMap<>();
+    forEachOfficeCount(counts::put);
+    return counts;
+  }
+
+  /** Visits the entries of {@link #countByOffice}, in order. */
+  void forEachOfficeCount(BiConsumer<Integer, Long> action) {
     trie.forEachSubtree(
         ChangeId.INCARNATION_BITS,
-        office -> counts.put(ChangeId.getOfficeId(office.origin), office.counterCount));
-    return counts;
+        office -> action.accept(ChangeId.getOfficeId(office.origin), office.counterCount));
   }
 
   public Digest getDigest() {

@@ -12,7 +12,8 @@ import org.rowship.platform.database.Sql;
 record ComparisonStore(Connection connection) {
   /**
    * The child runs the periodic comparison, and the parent only if the child does not. One that
-   * found differences is repeated soon, so that the status follows a manual repair.
+   * found differences is repeated soon, so that the status follows a manual repair. Requests wait
+   * until disputed rows are published, because a comparison skips a row with a change in transit.
    */
   private static final String NEIGHBORS =
       """
@@ -25,7 +26,7 @@ record ComparisonStore(Connection connection) {
         ARRAY(SELECT entry_id FROM rowship.absent_base)
       FROM rowship.anti_entropy a, rowship.local_state s, unnest(?::int[]) p (peer_id) LEFT JOIN rowship.comparison c USING (peer_id),
         LATERAL (SELECT coalesce(bool_or(is_urgent), false) AS is_urgent, coalesce(array_agg(request_id), '{}') AS request_ids
-          FROM rowship.comparison_request q WHERE q.peer_id = p.peer_id) r
+          FROM rowship.comparison_request q WHERE q.peer_id = p.peer_id AND NOT EXISTS (TABLE rowship.disputed_adoption)) r
       """;
 
   /** What a complete comparison could not repair. */
@@ -61,11 +62,14 @@ record ComparisonStore(Connection connection) {
     return Sql.queryLong(connection, "SELECT repaired_row_count FROM rowship.anti_entropy");
   }
 
-  /** Returns whether an urgent comparison, or the publication that follows it, has not ended. */
+  /**
+   * Returns whether an urgent comparison or a dispute, or the publication that follows it, has not
+   * ended.
+   */
   boolean hasUrgentWork(List<Integer> neighborIds) throws SQLException {
     return Sql.queryBoolean(
         connection,
-        "SELECT EXISTS (SELECT FROM rowship.comparison_request WHERE is_urgent AND peer_id = ANY (?)) OR EXISTS (TABLE rowship.approved_adoption)",
+        "SELECT EXISTS (SELECT FROM rowship.comparison_request WHERE is_urgent AND (peer_id = ANY (?) OR peer_id < 0)) OR EXISTS (TABLE rowship.approved_adoption)",
         (Object) Ints.toArray(neighborIds));
   }
 
@@ -99,14 +103,14 @@ record ComparisonStore(Connection connection) {
   }
 
   /**
-   * Passes the requests for former neighbors to a current one, so that their staged rows are
-   * published.
+   * Passes the requests for former neighbors to a current one. One with staged rows becomes a
+   * dispute instead, because the current neighbor can have got those rows from this office.
    */
   void reassignRequests(List<Integer> neighborIds) throws SQLException {
     if (!neighborIds.isEmpty()) {
       Sql.update(
           connection,
-          "UPDATE rowship.comparison_request SET peer_id = ? WHERE peer_id <> ALL (?)",
+          "UPDATE rowship.comparison_request SET peer_id = CASE WHEN staged_origin IS NULL THEN ? ELSE -peer_id END WHERE peer_id > 0 AND peer_id <> ALL (?)",
           neighborIds.get(0),
           Ints.toArray(neighborIds));
     }

@@ -175,8 +175,7 @@ public final class ComparisonProtocol {
   /**
    * A null {@code range} is the whole table. Release 0.3.0 expects {@code detailed} and {@code
    * keepsNestedXml}, which are false only if the comparison includes an older office. With a {@code
-   * subscription}, a full office omits the keys outside it, and no office states whether a row is
-   * evicted.
+   * subscription}, a full office omits the keys outside it.
    */
   record Scan(
       Target target,

@@ -61,11 +61,6 @@ final class HeadQueries {
   /** SQL for a row's {@link HeadDigest.Detail#visibleHash}, or null if digests have no details. */
   private final @Nullable String visibleHash;
 
-  /**
-   * The hash that a row has in a comparison with a partial office, whether or not it is evicted.
-   */
-  private static final String CONSTANT_VISIBLE_HASH = "1";
-
   private final Table table;
 
   /**
@@ -94,15 +89,6 @@ final class HeadQueries {
     if (!scan.keepsNestedXml()) {
       throw new IllegalArgumentException(
           FormatVersion.describeUnsupportedPeer("an office in this comparison"));
-    } else if (scan.subscription() != null) {
-      // Each office evicts among the rows that it holds.
-      boolean isPartial = SubsetStore.readLocalSubscription(connection).isPartial();
-      return new HeadQueries(
-          scanned,
-          isPartial ? Subscription.NONE : scan.subscription(),
-          scan.inTransit(),
-          scan.range(),
-          CONSTANT_VISIBLE_HASH);
     }
     SchemaVersion table = scanned.schemaVersion();
     String columns =
@@ -115,7 +101,11 @@ final class HeadQueries {
     if (!conditions.isEmpty()) {
       visibleHash += " # CASE WHEN " + String.join(" OR ", conditions) + " THEN 2 ELSE 0 END";
     }
-    return new HeadQueries(scanned, Subscription.NONE, scan.inTransit(), scan.range(), visibleHash);
+    Subscription subscription =
+        scan.subscription() == null || SubsetStore.readLocalSubscription(connection).isPartial()
+            ? Subscription.NONE
+            : scan.subscription();
+    return new HeadQueries(scanned, subscription, scan.inTransit(), scan.range(), visibleHash);
   }
 
   HeadQueries withoutRange() {
@@ -178,7 +168,7 @@ final class HeadQueries {
           t._token_epoch::int8 AS token_epoch, t._token_holder::int4 AS token_holder, %2$s AS row_values, 'ROW'::text AS role,
           (%12$s)::int8 AS visible_hash, t._counter <> %13$s AS is_captured
         FROM %3$s t WHERE %4$s
-        UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END, %17$s
+        UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END, %14$s
           FROM %10$s t LEFT JOIN rowship.violation e ON %8$s WHERE %11$s
         UNION ALL SELECT t.key, %6$s, t.row_values, 'LOSER', %14$s FROM rowship.conflict_entry t WHERE %5$s AND t.is_head AND %15$s
           AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id AND (%9$s) IS NOT TRUE)
@@ -210,10 +200,7 @@ final class HeadQueries {
             StampColumns.UNSET_COUNTER,
             sideDetails,
             isInRange(KeyRange.Index.LOSERS),
-            range == null,
-            CONSTANT_VISIBLE_HASH.equals(visibleHash)
-                ? "num_nonnulls(e.key)::int8, true"
-                : sideDetails);
+            range == null);
   }
 
   /** Looks {@code keys} up by index, and passes {@link #DIGEST_COLUMNS} to {@code consumer}. */

@@ -17,6 +17,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.migration.IndexBuilds;
+import org.rowship.coordination.recovery.OwnHistory;
+import org.rowship.coordination.recovery.PostgresHistoryStore;
 import org.rowship.core.change.Change;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.version.FormatVersion;
@@ -32,6 +35,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
@@ -88,14 +92,22 @@ final class OfficeSnapshot {
     connection.setAutoCommit(false);
     Sql.execute(connection, "SAVEPOINT unlocked");
     versionVector = VisibleVersionVector.beginSnapshot(connection);
+    if (MigrationProgress.hasDetachedPartition(connection)) {
+      throw new IllegalStateException("a partition is expiring; run 'rowship wait' first");
+    } else if (IndexBuilds.lacksUniqueIndex(connection)) {
+      throw new IllegalStateException(
+          "it has not built the unique index of a migration yet; see 'rowship schema list'");
+    }
     catalog =
         CatalogReader.readVersion(connection) == cachedCatalog.getVersion()
             ? cachedCatalog
             : CatalogReader.readCatalog(connection);
     migrationId = readMigrationId(connection);
     unproven = ComparisonRequests.readUnproven(connection);
-    doubtfulClaims = ComparisonRequests.readDoubtfulClaims(connection);
+    VersionVector reused = new PostgresHistoryStore(connection).readOwnChanges(OwnHistory.REUSED);
+    doubtfulClaims = ComparisonRequests.readDoubtfulClaims(connection).union(reused);
     absentBases = AbsentBases.readBasesByTableId(connection);
+    absentBases.replaceAll((tableId, bases) -> bases.subtract(reused));
     releaseLocks();
   }
 

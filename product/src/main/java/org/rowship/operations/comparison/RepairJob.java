@@ -174,11 +174,13 @@ final class RepairJob implements ApplyJob {
                             new RowHeads(requireNonNull(newHeads.get(key)), Map.of()),
                             id -> true,
                             id -> false)));
-    Set<ChangeId> earlierIds = heads.stream().map(Change::id).collect(Collectors.toSet());
+    // After a rollback, another key can have a head with the same ID.
+    Set<Map.Entry<RowKey, ChangeId>> earlierHeads =
+        heads.stream().map(head -> Map.entry(head.key(), head.id())).collect(Collectors.toSet());
     for (Change key : filterKeys(connection, keys, false)) {
       repairedKeys.add(encodeKey(key));
       sourceHeads.getOrDefault(key.key(), List.of()).stream()
-          .filter(head -> !earlierIds.contains(head.id()))
+          .filter(head -> !earlierHeads.contains(Map.entry(head.key(), head.id())))
           .forEach(head -> deliveredIds.add(VersionVector.of(head.id())));
     }
   }

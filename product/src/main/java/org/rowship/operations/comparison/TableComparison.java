@@ -36,6 +36,7 @@ public final class TableComparison {
   private final SnapshotSet snapshots;
   private final Set<String> keysInTransit = new TreeSet<>();
   private final @Nullable KeyRange range;
+  private boolean isFiltered;
   private long rowCount;
   private long scanMillis;
   private long undecidedRowCount;
@@ -95,6 +96,7 @@ public final class TableComparison {
       throws IOException, InterruptedException {
     var inTransit = snapshots.getChangesInTransit();
     Subscription subscription = snapshots.findSubscription(tableId);
+    isFiltered = subscription != null;
 
     for (ScanResult result :
         snapshots
@@ -216,7 +218,8 @@ public final class TableComparison {
   }
 
   private List<RowDifference> compareKeys(Set<String> keys, Map<Office, Digests> responses) {
-    boolean hasFinalEvictions = snapshots.hasFinalEvictions();
+    // Each office evicts among the rows that it holds.
+    boolean hasFinalEvictions = snapshots.hasFinalEvictions() && !isFiltered;
     List<RowDifference> differences = new ArrayList<>();
     for (String key : keys) {
       Map<Office, RowCopy> copies = new LinkedHashMap<>();

@@ -19,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets aside the rows that a migration rejects, since no office can keep them. Any other rejection
- * is left to an operator, because one office's own constraint, index, replica trigger or clock
- * would otherwise remove valid rows from every office.
+ * Sets aside the rows that a migration or a list of writers rejects, since no office can keep them.
+ * Any other rejection is left to an operator, because one office's own constraint, index, replica
+ * trigger or clock would otherwise remove valid rows from every office.
  */
 public final class AutomaticSetAside {
   public static final Duration INTERVAL = Duration.ofSeconds(2);
@@ -92,6 +92,10 @@ public final class AutomaticSetAside {
 
   private SetAsideService.Result setChangesAside(int sourceId)
       throws SQLException, InterruptedException {
+    SetAsideService.Result violations = service.setWriterViolationsAside(sourceId);
+    if (violations.rowCount() > 0) {
+      return violations;
+    }
     int minVersion =
         pool.call(connection -> MigrationStore.findFirstUnreportedVersion(connection, sourceId));
     return minVersion == 0

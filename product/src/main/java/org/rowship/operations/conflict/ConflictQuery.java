@@ -1,6 +1,7 @@
 package org.rowship.operations.conflict;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -25,6 +26,10 @@ final class ConflictQuery {
       rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation AND c.relnamespace <> 'rowship'::regnamespace
       """;
 
+  /** An entry that is not superseded. The server computes the subquery once. */
+  private static final String IS_CURRENT =
+      "(is_head AND conflict_id NOT IN (SELECT conflict_id FROM rowship.key_change_eviction))";
+
   private static final long BEFORE_FIRST_ID = -1;
 
   private ConflictQuery() {}
@@ -44,9 +49,9 @@ final class ConflictQuery {
     conditions.add("table_id = ANY ('{%s}')".formatted(listTableIds(connection, filter.table())));
     conditions.add(
         switch (filter.state()) {
-          case OPEN -> "is_head AND NOT " + isResolved;
+          case OPEN -> IS_CURRENT + " AND NOT " + isResolved;
           case PROVISIONAL -> "is_head AND colliders IS NOT NULL";
-          case SUPERSEDED -> "NOT is_head AND NOT " + isResolved;
+          case SUPERSEDED -> "NOT " + IS_CURRENT + " AND NOT " + isResolved;
           case RESOLVED -> isResolved;
         });
     if (filter.losingOffice() != null) {
@@ -89,11 +94,23 @@ final class ConflictQuery {
     return Splitter.on(',')
         .trimResults()
         .splitToStream(text)
-        .map(
-            term ->
-                "EXISTS (SELECT FROM jsonb_each_text(row_key) v WHERE %s)"
-                    .formatted(valueCondition.formatted(Sql.quoteLiteral(term))))
+        .map(term -> matchTerm(term, valueCondition))
         .collect(Collectors.joining(" AND "));
+  }
+
+  /** A term like {@code id: 7} also matches that column's value. */
+  private static String matchTerm(String term, String valueCondition) {
+    String condition = valueCondition.formatted(Sql.quoteLiteral(term));
+    List<String> parts =
+        Splitter.on(':').limit(2).trimResults(CharMatcher.anyOf(" \"")).splitToList(term);
+    if (parts.size() == 2) {
+      condition +=
+          " OR v.key = %s AND %s"
+              .formatted(
+                  Sql.quoteLiteral(parts.get(0)),
+                  valueCondition.formatted(Sql.quoteLiteral(parts.get(1))));
+    }
+    return "EXISTS (SELECT FROM jsonb_each_text(row_key) v WHERE " + condition + ")";
   }
 
   private static boolean isJsonObject(String text) {

@@ -33,6 +33,7 @@ import org.rowship.replication.apply.ApplyDryRun.Rejection;
 import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyJob;
 import org.rowship.replication.apply.SetAsideJob;
+import org.rowship.replication.apply.WriterCheck;
 import org.rowship.storage.catalog.RowChecks;
 import org.rowship.storage.catalog.RowChecks.MigrationChecks;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -57,6 +58,7 @@ public record SetAsideService(
       new Endpoint<>("conflict/set-aside-by-checks", MigrationChecks.class, Result.class);
 
   private static final Duration CHECKS_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(40);
 
   private static final int MAX_LISTED_ROW_COUNT = 100;
   private static final int MAX_ATTEMPT_COUNT = 20;
@@ -86,7 +88,7 @@ public record SetAsideService(
         request ->
             request.officeId() == officeId
                 ? setRowsAside(request.dryRun())
-                : rpc.call(request.officeId(), ENDPOINT, request, TIMEOUT));
+                : rpc.call(request.officeId(), ENDPOINT, request, TIMEOUT, SILENCE_TIMEOUT));
   }
 
   /**
@@ -99,7 +101,7 @@ public record SetAsideService(
     ViolatingRows.Result result = findMigrationRows(true);
     MigrationChecks checks = result.unrecordedChecks();
     if (checks != null && headId != officeId && !result.rows().isEmpty()) {
-      rpc.call(headId, CHECKS_ENDPOINT, checks, CHECKS_TIMEOUT);
+      rpc.call(headId, CHECKS_ENDPOINT, checks, CHECKS_TIMEOUT, SILENCE_TIMEOUT);
     }
     return setRowsAside(result.hasLocalCause() ? List.of() : result.rows(), List.of(), false);
   }
@@ -122,6 +124,17 @@ public record SetAsideService(
         selected.add(dryRun);
       }
     }
+    return setRowsAside(List.of(), selected, false);
+  }
+
+  /** Sets aside the edits from {@code sourceId} that violate a list of writers. */
+  synchronized Result setWriterViolationsAside(int sourceId)
+      throws SQLException, InterruptedException {
+    List<ApplyDryRun> selected =
+        dryRuns.apply(
+            status ->
+                status.officeId() == sourceId && WriterCheck.describesViolation(status.cause()));
+    selected.forEach(ApplyDryRun::limitToWriters);
     return setRowsAside(List.of(), selected, false);
   }
 

@@ -118,7 +118,7 @@ public final class UnreportedConflicts {
   public int reportEntries() throws SQLException {
     BinaryArray dependencyVectorArray = new BinaryArray(WireType.BYTEA, dependencyVectors.size());
     dependencyVectors.forEach(dependencyVectorArray::addBytes);
-    AwaitedDependencies.deleteCovered(connection, awaitedDependencies.countsByChannel());
+    AwaitedDependencies.deleteCovered(connection, awaitedDependencies.asMap());
     return Sql.update(
             connection, REPORT_LOSERS.formatted("m.sequence_number > ?"), lastSequenceNumber)
         + Sql.update(connection, REPORT_VIOLATIONS, dependencyVectorArray);

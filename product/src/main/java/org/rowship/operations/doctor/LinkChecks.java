@@ -25,6 +25,16 @@ final class LinkChecks {
                 connected ? "connected" : DelayText.describeDelay(office),
                 "check that both agents run, and that %s can reach the address of %s"
                     .formatted(office.name(), office.uplink())));
+        // The office's own link is among its problems, which the doctor lists too.
+        for (String overload : isOwn ? List.<String>of() : DelayText.describeOverloads(office)) {
+          checks.add(
+              Check.recommend(
+                  "link speed " + office.name() + " to " + office.uplink(),
+                  false,
+                  "enough for the edit rate",
+                  overload,
+                  DelayText.OVERLOAD_REMEDY));
+        }
       }
       for (OfficeStatus.Fallback fallback : office.fallbacks()) {
         // The head office shows all faults, because the operator changes fallbacks there.

@@ -39,6 +39,7 @@ final class SchemaChecks {
       checks.add(checkRetirement(connection));
       checks.addAll(checkTables(connection));
       checks.addAll(SubsetChecks.checkSubsets(connection, officeId));
+      checks.addAll(WriterChecks.checkWriters(connection));
       checks.addAll(MergeChecks.checkFunctions(connection));
       checks.add(checkEventTriggers(connection));
       checks.add(checkUnadoptedRows(connection));

@@ -7,9 +7,11 @@ import static org.rowship.platform.text.Units.formatSeconds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.shipping.LinkLoad;
 import org.rowship.operations.merge.MergeStatus;
 import org.rowship.operations.status.OfficeStatus.Bottleneck;
 import org.rowship.operations.status.OfficeStatus.DatabaseState;
@@ -24,6 +26,9 @@ public final class DelayText {
 
   public static final String UNADOPTED_ROWS =
       "its rows are set aside, and their edits may exist at no other office; run 'rowship office adopt' there";
+
+  public static final String OVERLOAD_REMEDY =
+      "give the link more bandwidth, raise bandwidth_mbit_s if either end sets it, or lower the edit rate; no edit is lost meanwhile";
 
   private static final Pattern COMMAND = Pattern.compile("run (SELECT|['\"]rowship)");
   private static final String DIAGNOSIS = "run 'rowship doctor' there";
@@ -55,6 +60,31 @@ public final class DelayText {
     return describeBacklog(office);
   }
 
+  /** Returns one text for each direction of the office's link that is too slow. */
+  public static List<String> describeOverloads(OfficeStatus office) {
+    OfficeStatus.Link link = office.link();
+    List<String> texts = new ArrayList<>();
+    if (link != null) {
+      addOverload("from " + office.uplink(), link.fromParent().overload(), texts);
+      addOverload("to " + office.uplink(), link.toParent().overload(), texts);
+    }
+    return texts;
+  }
+
+  private static void addOverload(
+      String direction, LinkLoad.@Nullable Overload overload, List<String> texts) {
+    if (overload != null) {
+      texts.add(
+          String.format(
+              Locale.ROOT,
+              "the link %s is too slow: it carries %.2f Mbit/s, but %s changes/s need about %.2f, so its backlog grows",
+              direction,
+              overload.bytesPerSecond() * 8e-6,
+              formatCount(overload.rowsPerSecond()),
+              overload.neededBytesPerSecond() * 8e-6));
+    }
+  }
+
   /** Returns null unless the office's merger has conflicts to examine. */
   public static @Nullable String describeMergeQueue(OfficeStatus office) {
     MergeStatus merge = office.health() == null ? null : office.health().merge();
@@ -69,7 +99,7 @@ public final class DelayText {
 
   static @Nullable String describeDatabaseFault(OfficeStatus office) {
     if (office.database() == DatabaseState.DOWN) {
-      return "its database is down, by its agent's last message; start PostgreSQL, and the agent if that has stopped since, or "
+      return "its database is down, by its agent's last message; start or resume PostgreSQL, and the agent if that has stopped since, or "
           + DIAGNOSIS;
     }
     String symptom =

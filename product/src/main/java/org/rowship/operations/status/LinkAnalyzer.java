@@ -53,6 +53,7 @@ final class LinkAnalyzer {
         link.outgoing().bytes(),
         link.outgoing().lagMillis() / 1000.0,
         link.connected() ? link.rowRate() : 0,
-        link.connected() ? link.byteRate() : 0);
+        link.connected() ? link.byteRate() : 0,
+        link.overload());
   }
 }

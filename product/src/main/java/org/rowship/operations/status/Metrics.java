@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.shipping.LinkLoad;
 import org.rowship.core.topology.Topology;
 import org.rowship.operations.merge.MergeStatus;
 import org.rowship.operations.status.OfficeStatus.DatabaseState;
@@ -284,6 +285,21 @@ final class Metrics {
         "Size of the changes not yet acknowledged.",
         labels,
         direction.backlogBytes());
+    LinkLoad.Overload overload = direction.overload();
+    if (direction.backlogRows() != null) {
+      addGauge(
+          "link_too_slow",
+          "1 while the link is too slow for the edit rate.",
+          labels,
+          overload != null);
+    }
+    if (overload != null) {
+      addGauge(
+          "link_needed_bytes_per_second",
+          "The speed that a link needs while it is too slow.",
+          labels,
+          overload.neededBytesPerSecond());
+    }
   }
 
   private void addGauge(String name, String help, Labels labels, boolean value) {

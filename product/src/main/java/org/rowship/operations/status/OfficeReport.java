@@ -1,10 +1,12 @@
 package org.rowship.operations.status;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
 import org.rowship.core.route.RouteStatus;
+import org.rowship.core.shipping.LinkLoad;
 import org.rowship.storage.log.TransactionProgress;
 
 /**
@@ -46,6 +48,7 @@ record OfficeReport(
    * @param outgoing the changes that the peer has not acknowledged
    * @param rowRate rows sent a second
    * @param byteRate bytes sent a second
+   * @param overload null unless the link is too slow for what this office has to send
    * @param transfer the snapshot transfer from the peer
    * @param largeTransactions those that are being sent
    * @param unansweredMillis for how long the peer has not answered a request for reports
@@ -58,6 +61,7 @@ record OfficeReport(
       Backlog outgoing,
       long rowRate,
       long byteRate,
+      @JsonInclude(JsonInclude.Include.NON_NULL) LinkLoad.@Nullable Overload overload,
       OfficeStatus.@Nullable SnapshotTransfer transfer,
       @Nullable List<TransactionProgress> largeTransactions,
       long unansweredMillis) {

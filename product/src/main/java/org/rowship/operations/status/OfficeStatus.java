@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
+import org.rowship.core.shipping.LinkLoad;
 import org.rowship.core.subset.Subscription;
 
 /**
@@ -148,14 +149,19 @@ public record OfficeStatus(
       Direction fromParent,
       Direction toParent) {}
 
-  /** The changes that one end of a link has and the other has not acknowledged. */
+  /**
+   * The changes that one end of a link has and the other has not acknowledged.
+   *
+   * @param overload null unless the link is known to be too slow for the current edit rate
+   */
   public record Direction(
       @Nullable Long backlogRows,
       @Nullable Long backlogBytes,
       @Nullable Double lagSeconds,
       @Nullable Long rowsPerSecond,
-      @Nullable Long bytesPerSecond) {
-    static final Direction UNKNOWN = new Direction(null, null, null, null, null);
+      @Nullable Long bytesPerSecond,
+      LinkLoad.@Nullable Overload overload) {
+    static final Direction UNKNOWN = new Direction(null, null, null, null, null, null);
   }
 
   /**

@@ -34,6 +34,8 @@ final class ProblemFinder {
   static List<Problem> findProblems(OfficeStatus office, StatusRequest thresholds) {
     ProblemFinder finder = new ProblemFinder(office);
     finder.checkDelay(thresholds);
+    DelayText.describeOverloads(office)
+        .forEach(text -> finder.addWarning(text + "; " + DelayText.OVERLOAD_REMEDY));
     finder.checkTokens();
     if (office.health() != null) {
       finder.checkHealth(office.health());

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
 import org.rowship.core.route.RouteStatus;
+import org.rowship.core.shipping.LinkLoad;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.status.OfficeReport.Backlog;
@@ -36,6 +38,8 @@ final class ReportSampler {
 
   /** The samples whose logged version vector is not yet applied, oldest first. */
   private final Deque<Sample> unappliedSamples = new ArrayDeque<>();
+
+  private final Map<Integer, LinkLoad> loadsByPeer = new HashMap<>();
 
   private record Sample(
       long millis,
@@ -64,6 +68,16 @@ final class ReportSampler {
     recentSamples.addLast(sample);
     if (recentSamples.size() > RATE_SAMPLE_COUNT) {
       recentSamples.removeFirst();
+    }
+    for (PeerStatus peer : sample.peers()) {
+      getLoad(peer)
+          .addSample(
+              new LinkLoad.Sample(
+                  sample.millis(),
+                  peer.saturated(),
+                  peer.backlogRows(),
+                  peer.sentRows(),
+                  peer.sentBytes()));
     }
     if (sample.applyRows() > 0) {
       unappliedSamples.addLast(sample);
@@ -119,6 +133,10 @@ final class ReportSampler {
         current.largeTransactions(),
         health,
         getRouteStatus());
+  }
+
+  private LinkLoad getLoad(PeerStatus peer) {
+    return loadsByPeer.computeIfAbsent(peer.peerId(), id -> new LinkLoad());
   }
 
   private RouteStatus getRouteStatus() {
@@ -193,6 +211,7 @@ final class ReportSampler {
                     - sumDoneRows(earlier.largeTransactions())),
             elapsedMillis),
         computeRate(peer.sentBytes() - earlier.sentBytes(), elapsedMillis),
+        peer.connected() ? getLoad(peer).findOverload() : null,
         createTransfer(peer, earlier.snapshotTransfer(), elapsedMillis),
         peer.largeTransactions(),
         unansweredMillis);

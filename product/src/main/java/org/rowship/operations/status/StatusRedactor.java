@@ -31,6 +31,10 @@ final class StatusRedactor {
   }
 
   private static String redactText(String text) {
+    // Each pattern has a space, which most of a large network's names and values lack.
+    if (text.indexOf(' ') < 0) {
+      return text;
+    }
     String withoutKeys = DIFFERING_KEYS.matcher(text).replaceFirst("");
     String withoutFields = ERROR_FIELDS.matcher(withoutKeys).replaceFirst(REFERRAL);
     return MIGRATION_DETAIL.matcher(withoutFields).replaceFirst("$1" + REFERRAL);

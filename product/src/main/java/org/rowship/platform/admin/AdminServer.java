@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.google.common.net.HostAndPort;
 import com.sun.net.httpserver.HttpExchange;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.task.ThreadPools;
 import org.slf4j.Logger;
@@ -33,7 +35,10 @@ import org.slf4j.LoggerFactory;
 public final class AdminServer implements AutoCloseable {
   static final String API_PREFIX = "/api/v1/";
   static final int MAX_REQUEST_BYTES = 8 << 20;
-  private static final int MAX_THREAD_COUNT = 128;
+
+  /** {@code verify} sends a request and a lease renewal to each of up to 1,000 offices at once. */
+  private static final int MAX_THREAD_COUNT = 2048 + 128;
+
   private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
 
   static {
@@ -59,7 +64,10 @@ public final class AdminServer implements AutoCloseable {
   /** Listens on {@code address} and writes the token files to {@code directory}. */
   public AdminServer(HostAndPort address, Path directory) throws IOException {
     try {
-      server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
+      server =
+          HttpServer.create(
+              new InetSocketAddress(address.getHost(), address.getPort()),
+              /* backlog= */ MAX_THREAD_COUNT);
     } catch (BindException e) {
       throw new IOException(
           "cannot listen on admin_listen %s: %s; another agent is already running, or another program has the port"
@@ -151,7 +159,12 @@ public final class AdminServer implements AutoCloseable {
       return AdminResponse.ofError(HTTP_BAD_REQUEST, describeError(e));
     } catch (Exception e) {
       LOG.debug("{} failed", exchange.getRequestURI(), e);
-      return AdminResponse.ofError(HTTP_INTERNAL_ERROR, describeError(e));
+      return SqlStates.isServerUnavailable(e)
+          ? AdminResponse.ofError(
+              HTTP_UNAVAILABLE,
+              "the agent has lost its database session during the request; repeat it once the agent has reconnected: "
+                  + describeError(e))
+          : AdminResponse.ofError(HTTP_INTERNAL_ERROR, describeError(e));
     }
   }
 

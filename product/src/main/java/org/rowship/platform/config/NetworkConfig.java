@@ -29,6 +29,11 @@ public record NetworkConfig(
     return NetworkConfigParser.parse(YamlMapping.read(file));
   }
 
+  /** Returns the text that precedes an error about an office in {@code file}. */
+  public static String locateOffice(Path file, String officeName) throws IOException {
+    return YamlMapping.read(file).getMapping("offices", "'offices'").formatLocation(officeName);
+  }
+
   /** Returns the text that precedes an error about an office's subscription in {@code file}. */
   public static String locateSubscription(Path file, String officeName) throws IOException {
     return YamlMapping.read(file)
@@ -73,6 +78,11 @@ public record NetworkConfig(
       }
       if (!table.scope().isEmpty()) {
         entry.put(SubsetConfigParser.SCOPE_KEY, table.scope().getColumnNames());
+      }
+      // The file must not name a retired office.
+      List<String> writerNames = table.writers().listActiveNames(topology);
+      if (!writerNames.isEmpty()) {
+        entry.put(NetworkConfigParser.WRITERS_KEY, writerNames);
       }
       tableEntries.put(table.name(), entry);
     }

@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.TableWriters;
 import org.rowship.core.topology.Topology;
 
 /** Validates the network file and converts it to a {@link NetworkConfig}. */
 final class NetworkConfigParser {
+  static final String WRITERS_KEY = "writers";
+
   private NetworkConfigParser() {}
 
   static NetworkConfig parse(YamlMapping root) {
@@ -44,7 +47,7 @@ final class NetworkConfigParser {
     SubsetConfigParser.checkPartialOffices(officeEntries, topology);
     return new NetworkConfig(
         topology.withFallbacks(FallbackEntries.parseFallbacks(officeEntries, topology)),
-        parseTables(root.getMapping("tables", "'tables'")),
+        parseTables(root.getMapping("tables", "'tables'"), topology),
         databaseUrls);
   }
 
@@ -53,7 +56,8 @@ final class NetworkConfigParser {
     YamlMapping entry = getOfficeEntry(officeEntries, name);
     List<String> keys = new ArrayList<>(List.of("id", "parent", "address", "database"));
     keys.addAll(FallbackEntries.getKeys());
-    entry.checkKeys(SubsetConfigParser.addKey(keys, SubsetConfigParser.SUBSCRIPTION_KEY));
+    keys.add(SubsetConfigParser.SUBSCRIPTION_KEY);
+    entry.checkKeys(keys);
     String parent = entry.findString("parent");
     if (parent != null && !officeEntries.getKeys().contains(parent)) {
       throw entry.createError(
@@ -97,19 +101,21 @@ final class NetworkConfigParser {
     }
   }
 
-  private static List<TableConfig> parseTables(YamlMapping tableEntries) {
+  private static List<TableConfig> parseTables(YamlMapping tableEntries, Topology topology) {
     List<TableConfig> tables = new ArrayList<>();
     for (String name : tableEntries.getKeys()) {
       YamlMapping entry = tableEntries.getMapping(name, "table '" + name + "'");
       List<String> tokenKeys = List.of("token", "token_condition");
-      entry.checkKeys(SubsetConfigParser.addKey(tokenKeys, SubsetConfigParser.SCOPE_KEY));
+      entry.checkKeys(
+          List.of("token", "token_condition", SubsetConfigParser.SCOPE_KEY, WRITERS_KEY));
       entry.checkValuesPresent(tokenKeys);
       TableConfig table =
           new TableConfig(
               name,
               entry.getBoolean("token"),
               entry.findString("token_condition"),
-              SubsetConfigParser.parseScope(entry));
+              SubsetConfigParser.parseScope(entry),
+              parseWriters(entry, topology));
       if (table.tokenCondition() != null && !table.token()) {
         throw entry.createError(
             "token_condition", "'token_condition' of table '" + name + "' requires 'token: true'");
@@ -117,5 +123,14 @@ final class NetworkConfigParser {
       tables.add(table);
     }
     return tables;
+  }
+
+  private static TableWriters parseWriters(YamlMapping tableEntry, Topology topology) {
+    List<String> names = tableEntry.findStringList(WRITERS_KEY);
+    try {
+      return names == null ? TableWriters.ALL : TableWriters.resolveNames(names, topology);
+    } catch (IllegalArgumentException e) {
+      throw tableEntry.createError(WRITERS_KEY, String.valueOf(e.getMessage()));
+    }
   }
 }

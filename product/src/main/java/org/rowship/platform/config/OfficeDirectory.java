@@ -3,6 +3,7 @@ package org.rowship.platform.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.Database;
 
@@ -57,6 +58,9 @@ public final class OfficeDirectory {
     Files.deleteIfExists(path.resolve(FALLBACKS_FILE));
     Files.deleteIfExists(path.resolve(KEYS_FILE));
     network.write(path.resolve(NETWORK_FILE));
+    JvmProfile.openFile(path)
+        .write(
+            JvmProfile.selectProfile(FallbackRules.addDefaults(network.topology()), settings.id()));
     settings.write(path.resolve(SETTINGS_FILE));
     return open(path);
   }

@@ -3,6 +3,8 @@ package org.rowship.platform.config;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -30,22 +32,52 @@ public final class PrivateFiles {
 
   /** Replaces {@code file}. Missing parent directories are created with mode 700. */
   public static void writeBytes(Path file, byte[] content) throws IOException {
-    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-    if (!Files.isDirectory(directory)) {
-      Files.createDirectories(
-          directory,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    try (PendingFile pending = new PendingFile(file)) {
+      pending.getOutput().write(content);
+      pending.commit();
     }
-    // A temporary file is created with mode 600.
-    Path temporaryFile = Files.createTempFile(directory, ".new-", ".tmp");
-    try {
-      Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(temporaryFile);
+  }
+
+  /** The new content of a file. Closing it without a commit leaves that file as it was. */
+  public static final class PendingFile implements AutoCloseable {
+    private final Path file;
+    private final Path directory;
+    private final Path temporaryFile;
+    private final FileChannel channel;
+
+    public PendingFile(Path file) throws IOException {
+      if (Files.isDirectory(file)) {
+        throw new IOException(file + " is a directory, expected a file");
+      }
+      this.file = file;
+      directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+      if (!Files.isDirectory(directory)) {
+        Files.createDirectories(
+            directory,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      }
+      // A temporary file is created with mode 600.
+      temporaryFile = Files.createTempFile(directory, ".new-", ".tmp");
+      channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE);
     }
-    try (FileChannel channel = FileChannel.open(directory)) {
+
+    public OutputStream getOutput() {
+      return Channels.newOutputStream(channel);
+    }
+
+    public void commit() throws IOException {
       channel.force(true);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel directoryChannel = FileChannel.open(directory)) {
+        directoryChannel.force(true);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (channel) {
+        Files.deleteIfExists(temporaryFile);
+      }
     }
   }
 

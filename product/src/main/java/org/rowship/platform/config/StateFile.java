@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +20,7 @@ public final class StateFile<T> {
   private final Path file;
   private final Class<T> type;
   private byte @Nullable [] storedContent;
+  private @Nullable T writtenValue;
   private boolean hasWriteFailed;
 
   public StateFile(Path file, Class<T> type) {
@@ -33,6 +35,7 @@ public final class StateFile<T> {
         byte[] content = Files.readAllBytes(file);
         T value = Json.decode(content, type);
         storedContent = content;
+        writtenValue = null;
         return Optional.of(value);
       }
     } catch (IOException | IllegalArgumentException e) {
@@ -41,14 +44,20 @@ public final class StateFile<T> {
     return Optional.empty();
   }
 
-  /** Does nothing if {@code value} is the last one that was read or successfully written. */
+  /**
+   * Does nothing if the immutable {@code value} was the last to be read or successfully written.
+   */
   public void write(T value) {
+    if (Objects.deepEquals(value, writtenValue)) {
+      return;
+    }
     byte[] content = Json.encode(value);
     try {
       if (!Arrays.equals(content, storedContent)) {
         PrivateFiles.writeBytes(file, content);
         storedContent = content;
       }
+      writtenValue = value;
       hasWriteFailed = false;
     } catch (IOException e) {
       if (!hasWriteFailed) {

@@ -2,7 +2,6 @@ package org.rowship.platform.config;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
@@ -13,13 +12,6 @@ final class SubsetConfigParser {
   static final String SCOPE_KEY = "scope";
 
   private SubsetConfigParser() {}
-
-  /** Returns {@code keys}, followed by {@code subsetKey} if subsets are enabled. */
-  static List<String> addKey(List<String> keys, String subsetKey) {
-    return UnreleasedFeature.SUBSETS.isEnabled()
-        ? Stream.concat(keys.stream(), Stream.of(subsetKey)).toList()
-        : keys;
-  }
 
   static Subscription parseSubscription(YamlMapping officeEntry) {
     List<String> values = getNonemptyList(officeEntry, SUBSCRIPTION_KEY);

@@ -3,6 +3,7 @@ package org.rowship.platform.config;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.TableWriters;
 
 /**
  * A table to replicate.
@@ -15,10 +16,20 @@ public record TableConfig(
     String name,
     boolean token,
     @Nullable String tokenCondition,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) ScopeConfig scope) {
-  /** The JSON of a shared table has no {@code scope}. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) ScopeConfig scope,
+    TableWriters writers) {
+  /**
+   * The JSON of a shared table has no {@code scope}, and that of format 3 has no {@code writers}.
+   */
   public TableConfig {
     scope = Objects.requireNonNullElse(scope, ScopeConfig.NONE);
+    writers = Objects.requireNonNullElse(writers, TableWriters.ALL);
+  }
+
+  /** Creates a table that every office may write. */
+  public TableConfig(
+      String name, boolean token, @Nullable String tokenCondition, ScopeConfig scope) {
+    this(name, token, tokenCondition, scope, TableWriters.ALL);
   }
 
   /** Creates a shared table. */

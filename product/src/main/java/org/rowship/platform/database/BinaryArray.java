@@ -33,6 +33,10 @@ public final class BinaryArray extends PGobject implements PGBinaryObject {
     elements = new byte[expectedCount * Integer.BYTES + expectedBytes];
   }
 
+  public WireType getElementType() {
+    return elementType;
+  }
+
   /** Adds a number to an array of INT4, INT8 or TIMESTAMPTZ. */
   public void addNumber(long value) {
     if (elementType == WireType.INT4) {

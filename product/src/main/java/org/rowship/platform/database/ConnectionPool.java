@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.TaskGroup;
 
 /**
@@ -21,6 +23,15 @@ public final class ConnectionPool {
   /** A borrower waits this long for an idle connection before it opens another. */
   private static final Duration GROWTH_DELAY = Duration.ofMillis(50);
 
+  /**
+   * Beyond this many borrowed connections, only one is opened in each {@link #SURPLUS_INTERVAL}.
+   * Each link of a hub can borrow one at the same moment, which would use up {@code
+   * max_connections}. A fixed limit could deadlock borrowers that need a second connection.
+   */
+  private static final int BURST_COUNT = 16;
+
+  private static final Duration SURPLUS_INTERVAL = Duration.ofMillis(500);
+
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(30);
 
@@ -31,6 +42,9 @@ public final class ConnectionPool {
 
   /** A stack, so that surplus connections stay unused and expire. */
   private final BlockingDeque<IdleConnection> idleConnections = new LinkedBlockingDeque<>();
+
+  private final AtomicInteger borrowedCount = new AtomicInteger();
+  private Deadline nextSurplus = Deadline.now();
 
   /** Work with a result. It must leave no session state, such as a setting or a lock. */
   @FunctionalInterface
@@ -58,6 +72,7 @@ public final class ConnectionPool {
 
     @Override
     public void close() throws SQLException {
+      borrowedCount.decrementAndGet();
       if (connection.isClosed()) {
         return;
       }
@@ -76,6 +91,7 @@ public final class ConnectionPool {
     this.database = database;
     this.tasks = tasks;
     for (int index = 0; index < RESERVED_COUNT; index++) {
+      borrowedCount.incrementAndGet();
       createLease(database.connect(tasks)).close();
     }
     tasks.startPeriodic("pool-expiry", IDLE_TIMEOUT.dividedBy(2), this::closeExpiredConnections);
@@ -88,16 +104,41 @@ public final class ConnectionPool {
             idleConnections.poll(
                 GROWTH_DELAY.toMillis() * Math.min(attempt, 20), TimeUnit.MILLISECONDS);
         if (idle != null) {
+          borrowedCount.incrementAndGet();
           return new Lease(idle.connection());
         }
-        Connection opened = database.tryConnect(tasks);
+        Lease opened = tryOpenLease();
         if (opened != null) {
-          return createLease(opened);
+          return opened;
         }
       }
     } catch (InterruptedException e) {
       throw Database.convertInterruption(e);
     }
+  }
+
+  /** A connection counts as borrowed while it is being opened. */
+  private @Nullable Lease tryOpenLease() throws SQLException {
+    Lease lease = null;
+    try {
+      if (borrowedCount.incrementAndGet() <= BURST_COUNT || tryTakeSurplus()) {
+        Connection opened = database.tryConnect(tasks);
+        lease = opened == null ? null : createLease(opened);
+      }
+      return lease;
+    } finally {
+      if (lease == null) {
+        borrowedCount.decrementAndGet();
+      }
+    }
+  }
+
+  private synchronized boolean tryTakeSurplus() {
+    boolean isDue = nextSurplus.isExpired();
+    if (isDue) {
+      nextSurplus = Deadline.after(SURPLUS_INTERVAL);
+    }
+    return isDue;
   }
 
   private Lease createLease(Connection connection) throws SQLException {

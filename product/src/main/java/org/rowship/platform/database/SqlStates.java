@@ -24,6 +24,7 @@ public final class SqlStates {
   public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
   public static final String INVALID_PASSWORD = "28P01";
   public static final String INSUFFICIENT_PRIVILEGE = "42501";
+  public static final String NOT_A_WRITER = "RS004";
 
   /** Matches an error context whose innermost function is in one of Rowship's schemas. */
   private static final Pattern ROWSHIP_FRAME = Pattern.compile(".*\\browship(_shadow)?[.]");
@@ -64,11 +65,19 @@ public final class SqlStates {
   }
 
   /**
-   * Returns whether a type, a constraint, a size limit or a function has refused a row. An eviction
-   * resolves a collision.
+   * Returns whether {@code failure} or a cause is a full disk, an I/O error or a read-only server.
+   */
+  public static boolean isStorageFailure(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(cause -> hasState(cause, "53100|58030|25006"));
+  }
+
+  /**
+   * Returns whether a type, a constraint, a size limit, a function or a list of writers has refused
+   * a row. An eviction resolves a collision.
    */
   public static boolean isRowRejection(@Nullable Throwable failure) {
-    return hasState(failure, "(?!23505|23P01)(22|23|27|2F|38|39|44|54|P0).*");
+    return hasState(failure, "(?!23505|23P01)(22|23|27|2F|38|39|44|54|P0).*|" + NOT_A_WRITER);
   }
 
   /**

@@ -177,7 +177,7 @@ final class CandidateDialer implements AutoCloseable {
     }
     Connection attempt = new Connection(channel, peerId, registry, config.maxBytesPerSecond());
     try {
-      attempt.installHandlers(tlsHandlers.createHandler(true));
+      attempt.installHandlers(tlsHandlers.createClientHandler());
     } catch (IOException e) {
       attempt.closeNow(Connection.describeFailure(e));
       return;

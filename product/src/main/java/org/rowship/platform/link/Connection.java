@@ -239,8 +239,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   /** Sends nothing that this connection has carried, and nothing to a peer of release 0.3.0. */
   void sendRevocations(Revocations revocations) {
     if (hasFormat4 && !revocations.equals(sentRevocations)) {
+      Revocations message =
+          sentRevocations == null ? revocations : revocations.subtractKeys(sentRevocations);
       sentRevocations = revocations;
-      writeFrame(Frames.encodeFrame(Frames.REVOCATIONS, Json.encode(revocations)));
+      writeFrame(Frames.encodeFrame(Frames.REVOCATIONS, Json.encode(message)));
     }
   }
 

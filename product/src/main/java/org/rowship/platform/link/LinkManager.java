@@ -139,7 +139,7 @@ public final class LinkManager implements AutoCloseable {
     }
     Connection connection =
         new Connection(channel, Office.NONE, registry, config.maxBytesPerSecond());
-    connection.installHandlers(tlsHandlers.createHandler(false));
+    connection.installHandlers(tlsHandlers.createServerHandler(channel));
     registry.addConnection(connection);
   }
 

@@ -3,6 +3,7 @@ package org.rowship.platform.link;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
@@ -39,7 +40,9 @@ public final class LinkWarmUp {
   private static EmbeddedChannel createChannel(SSLContext context, boolean isClient) {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.config().setAllocator(LinkManager.ALLOCATOR);
-    channel.pipeline().addLast(TlsHandlerFactory.createHandler(context, isClient));
+    channel
+        .pipeline()
+        .addLast(TlsHandlerFactory.createHandler(context, isClient, ImmediateExecutor.INSTANCE));
     return channel;
   }
 

@@ -1,16 +1,30 @@
 package org.rowship.platform.link;
 
+import com.google.common.primitives.Ints;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.rowship.platform.pki.OfficeCredentials;
+import org.rowship.platform.task.ThreadPools;
 
 /** Creates mutual TLS 1.3 handlers, and reloads the credentials after a certificate renewal. */
 final class TlsHandlerFactory {
+  /**
+   * On the event loop, the handshakes of many children would delay the heartbeats of the open
+   * links, whose children would then dial too.
+   */
+  private static final Executor HANDSHAKE_POOL =
+      ThreadPools.createFixed(
+          "tls-handshake",
+          Ints.constrainToRange(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+
   private final LinkConfig config;
   private OfficeCredentials credentials;
   private SSLContext context;
@@ -24,12 +38,25 @@ final class TlsHandlerFactory {
     loadedModificationTime = getModificationTime(config);
   }
 
-  SslHandler createHandler(boolean isClient) throws IOException {
+  SslHandler createClientHandler() throws IOException {
     reloadCredentials();
-    if (isClient) {
-      checkValidity();
-    }
-    return createHandler(context, isClient);
+    checkValidity();
+    return createHandler(context, true, ImmediateExecutor.INSTANCE);
+  }
+
+  /** A handshake that is still queued when its dialer gives up costs no further CPU. */
+  SslHandler createServerHandler(Channel channel) throws IOException {
+    reloadCredentials();
+    return createHandler(
+        context,
+        false,
+        task ->
+            HANDSHAKE_POOL.execute(
+                () -> {
+                  if (channel.isOpen()) {
+                    task.run();
+                  }
+                }));
   }
 
   /** Returns whether the authority's key has changed since the last call. */
@@ -54,13 +81,13 @@ final class TlsHandlerFactory {
     }
   }
 
-  static SslHandler createHandler(SSLContext context, boolean isClient) {
+  static SslHandler createHandler(SSLContext context, boolean isClient, Executor executor) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(isClient);
     engine.setNeedClientAuth(true);
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});
     engine.setSSLParameters(Frames.offerFormat4(engine.getSSLParameters()));
-    SslHandler handler = new SslHandler(engine);
+    SslHandler handler = new SslHandler(engine, executor);
     handler.setHandshakeTimeoutMillis(0); // Connection enforces the timeouts.
     return handler;
   }

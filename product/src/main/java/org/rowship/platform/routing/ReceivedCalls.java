@@ -30,6 +30,15 @@ final class ReceivedCalls {
     RESPOND
   }
 
+  /** The answer to an inquiry about a call. */
+  enum CallState {
+    RUNNING,
+    /** A repetition would run the handler, or get the stored response. */
+    REPEATABLE,
+    /** Its handler has run, or may have, and no response is stored. */
+    LOST
+  }
+
   private final Ticker ticker;
   private final long startNanos;
   private final Set<CallKey> runningKeys = new HashSet<>();
@@ -55,13 +64,26 @@ final class ReceivedCalls {
     if (runningKeys.contains(key)) {
       return Admission.IGNORE;
     }
-    long knownNanos = Math.min(ID_RETENTION.toNanos(), ticker.read() - startNanos);
-    if (completedKeys.getIfPresent(key) != null
-        || (age != null && age.plus(MAX_TRANSIT_TIME).toNanos() > knownNanos)) {
+    if (mayHaveRun(key, age)) {
       return Admission.RESPOND;
     }
     runningKeys.add(key);
     return Admission.RUN;
+  }
+
+  synchronized CallState getState(CallKey key, Duration age) {
+    if (runningKeys.contains(key)) {
+      return CallState.RUNNING;
+    }
+    return mayHaveRun(key, age) && findResponse(key) == null
+        ? CallState.LOST
+        : CallState.REPEATABLE;
+  }
+
+  private boolean mayHaveRun(CallKey key, @Nullable Duration age) {
+    long knownNanos = Math.min(ID_RETENTION.toNanos(), ticker.read() - startNanos);
+    return completedKeys.getIfPresent(key) != null
+        || (age != null && age.plus(MAX_TRANSIT_TIME).toNanos() > knownNanos);
   }
 
   synchronized void recordResponse(CallKey key, byte[] body) {

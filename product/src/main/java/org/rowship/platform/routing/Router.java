@@ -1,7 +1,5 @@
 package org.rowship.platform.routing;
 
-import java.util.Map;
-
 /**
  * Delivers control messages to any office along the route, ahead of row data. Delivery is at most
  * once: a message is dropped if a link on its path is down or congested.
@@ -14,11 +12,6 @@ public interface Router {
 
   /** Sets the only handler of {@code topic}. */
   void subscribe(String topic, Handler handler);
-
-  /** Returns the fallbacks in use. Messages in transit can be lost whenever these change. */
-  default Map<Integer, Integer> getDetours() {
-    return Map.of();
-  }
 
   /** Runs on a network thread, so it must not block. */
   @FunctionalInterface

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
-import com.google.common.math.IntMath;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -20,11 +19,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.routing.ReceivedCalls.Admission;
 import org.rowship.platform.routing.ReceivedCalls.CallKey;
+import org.rowship.platform.routing.ReceivedCalls.CallState;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.platform.task.ThreadPools;
 import org.slf4j.Logger;
@@ -35,8 +36,9 @@ import org.slf4j.LoggerFactory;
  * retries after a timeout needs an idempotent handler. A message holds up to 8 MiB of JSON and 4
  * MiB compressed.
  *
- * <p>An office returns from its fallback at any time, which drops the messages on that link
- * although nothing has failed. So the open calls are repeated after each change of the route.
+ * <p>A link that closes drops its messages, also at a return from a fallback. So the caller
+ * inquires about each open call. A route keeps the order of messages, so only a lost request or
+ * response is sent again, and a slow link carries no large message twice.
  */
 public final class Rpc {
   private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
@@ -46,10 +48,14 @@ public final class Rpc {
   /** A request that follows its call's age in milliseconds, as 64 bits. */
   private static final String REPETITION_TOPIC = "rpc1.repetition";
 
-  private static final Duration REPETITION_INTERVAL = Duration.ofMillis(500);
+  /** An office before format 4 answers it with an error, which still shows that it is reachable. */
+  private static final Endpoint<Inquiry, CallState> INQUIRE =
+      new Endpoint<>("rpc/inquire", Inquiry.class, CallState.class);
 
-  /** For this long after a change, other offices can still use the former route. */
-  private static final Duration ROUTE_CHANGE_DURATION = Duration.ofSeconds(10);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration FIRST_INQUIRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration INQUIRY_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MAX_RUNNING_HANDLERS = 256;
   private static final int MAX_ERROR_LENGTH = 4000;
@@ -60,23 +66,34 @@ public final class Rpc {
   private final Map<CallKey, Call> calls = new ConcurrentHashMap<>();
   private final ReceivedCalls receivedCalls;
   private final Ticker ticker;
-  private Map<Integer, Integer> detours = Map.of();
-  private @Nullable Long routeChangeNanos;
 
   /** Starts at random, so that a response to an earlier process matches no call. */
   private final AtomicLong nextCallId = new AtomicLong(ThreadLocalRandom.current().nextLong());
 
+  record Inquiry(long callId, long ageMillis) {}
+
   private static final class Call {
     final byte[] request;
     final long startNanos;
+    final boolean isInquiry;
+    final Duration silenceTimeout;
     final CompletableFuture<RpcMessage> response = new CompletableFuture<>();
+    final AtomicInteger repetitionCount = new AtomicInteger();
+    volatile long lastAnswerNanos;
+    long nextInquiryNanos;
 
-    /** The intervals since the route last changed. Each power of two from 2 repeats the call. */
-    int intervalCount;
-
-    Call(byte[] request, long startNanos) {
+    Call(byte[] request, long startNanos, boolean isInquiry, Duration silenceTimeout) {
       this.request = request;
       this.startNanos = startNanos;
+      this.isInquiry = isInquiry;
+      this.silenceTimeout = silenceTimeout;
+      lastAnswerNanos = startNanos;
+      nextInquiryNanos = startNanos + FIRST_INQUIRY_DELAY.toNanos();
+    }
+
+    /** The handler may or may not have run. */
+    void failWithoutResponse(String reason) {
+      response.completeExceptionally(new TimeoutException(reason));
     }
   }
 
@@ -89,10 +106,10 @@ public final class Rpc {
   /** Closing {@code tasks} interrupts the running handlers and fails the open calls. */
   public Rpc(Router router, TaskGroup tasks) {
     this(router, tasks, Ticker.systemTicker());
-    tasks.startPeriodic("rpc-repetition", REPETITION_INTERVAL, this::repeatCalls);
+    tasks.startPeriodic("rpc-inquiries", CHECK_INTERVAL, this::checkCalls);
   }
 
-  /** The caller runs {@link #repeatCalls}. */
+  /** The caller runs {@link #checkCalls}. */
   Rpc(Router router, TaskGroup tasks, Ticker ticker) {
     this.router = router;
     this.ticker = ticker;
@@ -107,6 +124,11 @@ public final class Rpc {
                 Arrays.copyOfRange(body, Long.BYTES, body.length),
                 Duration.ofMillis(Longs.fromByteArray(body))));
     router.subscribe(RESPONSE_TOPIC, this::onResponse);
+    register(
+        INQUIRE,
+        (senderId, inquiry) ->
+            receivedCalls.getState(
+                new CallKey(senderId, inquiry.callId()), Duration.ofMillis(inquiry.ageMillis())));
   }
 
   public <Q, R> void register(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
@@ -122,8 +144,18 @@ public final class Rpc {
   /** Blocks until {@code officeId} responds. */
   public <Q, R> R call(int officeId, Endpoint<Q, R> endpoint, Q request, Duration timeout)
       throws RpcException, InterruptedException {
+    return call(officeId, endpoint, request, timeout, timeout);
+  }
+
+  /**
+   * Also fails once {@code officeId} has answered no inquiry for {@code silenceTimeout}. That suits
+   * a long call with small messages, because an inquiry waits behind a large one.
+   */
+  public <Q, R> R call(
+      int officeId, Endpoint<Q, R> endpoint, Q request, Duration timeout, Duration silenceTimeout)
+      throws RpcException, InterruptedException {
     try {
-      return callAsync(officeId, endpoint, request, timeout).get();
+      return callAsync(officeId, endpoint, request, timeout, silenceTimeout).get();
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RpcException cause) {
         throw cause;
@@ -135,9 +167,14 @@ public final class Rpc {
   /** The future fails with {@link RpcException}. Its callbacks must not block. */
   public <Q, R> CompletableFuture<R> callAsync(
       int officeId, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
+    return callAsync(officeId, endpoint, request, timeout, timeout);
+  }
+
+  <Q, R> CompletableFuture<R> callAsync(
+      int officeId, Endpoint<Q, R> endpoint, Q request, Duration timeout, Duration silenceTimeout) {
     CallKey key = new CallKey(officeId, nextCallId.getAndIncrement());
     byte[] body = RpcMessage.encode(key.callId(), endpoint.name(), Json.encode(request));
-    Call call = new Call(body, ticker.read());
+    Call call = new Call(body, ticker.read(), endpoint.equals(INQUIRE), silenceTimeout);
     calls.put(key, call);
     router.send(officeId, REQUEST_TOPIC, body);
     String prefix = endpoint.name() + " at office " + officeId + ": ";
@@ -150,31 +187,65 @@ public final class Rpc {
               Throwable cause = failure.getCause() == null ? failure : failure.getCause();
               boolean isTimeout = cause instanceof TimeoutException;
               String reason =
-                  isTimeout ? "no response in " + timeout.toMillis() + " ms" : cause.getMessage();
+                  isTimeout && cause.getMessage() == null
+                      ? "no response in " + timeout.toMillis() + " ms"
+                      : cause.getMessage();
               return CompletableFuture.failedFuture(new RpcException(prefix + reason, isTimeout));
             });
   }
 
-  /** One thread calls it once in each {@link #REPETITION_INTERVAL}. */
-  void repeatCalls() {
+  /** One thread calls it once in each {@link #CHECK_INTERVAL}. */
+  void checkCalls() {
     long nowNanos = ticker.read();
-    Map<Integer, Integer> currentDetours = router.getDetours();
-    if (!currentDetours.equals(detours)) {
-      detours = currentDetours;
-      routeChangeNanos = nowNanos;
-      calls.values().forEach(call -> call.intervalCount = Math.min(1, call.intervalCount));
+    calls.forEach(
+        (key, call) -> {
+          if (call.isInquiry || nowNanos - call.nextInquiryNanos < 0) {
+            return;
+          } else if (nowNanos - call.lastAnswerNanos > call.silenceTimeout.toNanos()) {
+            call.failWithoutResponse("no response in " + call.silenceTimeout.toMillis() + " ms");
+          } else {
+            call.nextInquiryNanos = nowNanos + INQUIRY_INTERVAL.toNanos();
+            sendInquiry(key, call);
+          }
+        });
+  }
+
+  private void sendInquiry(CallKey key, Call call) {
+    int repetitionCount = call.repetitionCount.get();
+    var unused =
+        callAsync(
+                key.officeId(),
+                INQUIRE,
+                new Inquiry(key.callId(), getAgeMillis(call)),
+                INQUIRY_TIMEOUT)
+            .whenComplete(
+                (state, failure) -> {
+                  if (failure == null
+                      || (failure.getCause() instanceof RpcException cause && !cause.isTimeout())) {
+                    call.lastAnswerNanos = ticker.read();
+                  }
+                  // An inquiry that preceded the last repetition says nothing about that one.
+                  if (failure == null
+                      && state != CallState.RUNNING
+                      && !call.response.isDone()
+                      && call.repetitionCount.compareAndSet(repetitionCount, repetitionCount + 1)) {
+                    repeatOrFailCall(key, call, state);
+                  }
+                });
+  }
+
+  private void repeatOrFailCall(CallKey key, Call call, CallState state) {
+    if (state == CallState.REPEATABLE
+        && call.request.length + Long.BYTES <= Router.MAX_BODY_BYTES) {
+      byte[] age = Longs.toByteArray(getAgeMillis(call));
+      router.send(key.officeId(), REPETITION_TOPIC, Bytes.concat(age, call.request));
+    } else {
+      call.failWithoutResponse("no response, because a link or that office's agent has failed");
     }
-    for (Map.Entry<CallKey, Call> entry : calls.entrySet()) {
-      Call call = entry.getValue();
-      if (routeChangeNanos != null
-          && call.startNanos - routeChangeNanos < ROUTE_CHANGE_DURATION.toNanos()
-          && call.request.length + Long.BYTES <= Router.MAX_BODY_BYTES
-          && ++call.intervalCount > 1
-          && IntMath.isPowerOfTwo(call.intervalCount)) {
-        byte[] age = Longs.toByteArray(TimeUnit.NANOSECONDS.toMillis(nowNanos - call.startNanos));
-        router.send(entry.getKey().officeId(), REPETITION_TOPIC, Bytes.concat(age, call.request));
-      }
-    }
+  }
+
+  private long getAgeMillis(Call call) {
+    return TimeUnit.NANOSECONDS.toMillis(ticker.read() - call.startNanos);
   }
 
   private static <R> R decodeResponse(RpcMessage message, Endpoint<?, R> endpoint) {
@@ -231,8 +302,12 @@ public final class Rpc {
 
   private void sendResponse(int officeId, RpcMessage request, String error, byte[] json) {
     byte[] body = RpcMessage.encode(request.callId(), error, json);
-    receivedCalls.recordResponse(new CallKey(officeId, request.callId()), body);
-    router.send(officeId, RESPONSE_TOPIC, body);
+    // Only an inquiry's answer that follows the response may state that the handler has ended.
+    try {
+      router.send(officeId, RESPONSE_TOPIC, body);
+    } finally {
+      receivedCalls.recordResponse(new CallKey(officeId, request.callId()), body);
+    }
   }
 
   private void onResponse(int senderId, byte[] body) {

@@ -50,11 +50,6 @@ public final class TreeRouter implements Router {
     handlers.put(topic, handler);
   }
 
-  @Override
-  public Map<Integer, Integer> getDetours() {
-    return route.get().getDetours();
-  }
-
   public void routeMessage(Message.Routed message) {
     if (message.receiverId() == officeId) {
       deliverMessage(message);

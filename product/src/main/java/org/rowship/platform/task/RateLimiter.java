@@ -18,7 +18,12 @@ public final class RateLimiter {
   static final long MAX_LOADED_INTERVAL_NANOS = 32_000_000;
 
   /** The row rate at which the interval has grown to its maximum. */
-  static final int FULL_LOAD_ROWS_PER_SECOND = 2_500;
+  static final int FULL_LOAD_ROWS_PER_SECOND = 200;
+
+  /** The same while a caller waits for changes, so that only a heavy load delays it. */
+  static final int EXPEDITED_FULL_LOAD_ROWS_PER_SECOND = 2_500;
+
+  static final long EXPEDITED_NANOS = 1_000_000_000;
 
   private static final long LOAD_SAMPLE_NANOS = 500_000_000;
 
@@ -31,11 +36,13 @@ public final class RateLimiter {
 
   private long sampleStartNanos;
   private long sampleRowCount;
-  private long loadedIntervalNanos = INTERVAL_NANOS;
+  private double rowsPerSecond;
+  private volatile long expeditedUntilNanos;
 
   public RateLimiter(BooleanSupplier isCatchingUp, long nowNanos) {
     this.isCatchingUp = isCatchingUp;
     sampleStartNanos = nowNanos;
+    expeditedUntilNanos = nowNanos;
     scheduledAtNanos = nowNanos - BURST_COUNT * CATCH_UP_INTERVAL_NANOS;
   }
 
@@ -44,15 +51,19 @@ public final class RateLimiter {
     sampleRowCount += rowCount;
     long sampleNanos = nowNanos - sampleStartNanos;
     if (sampleNanos >= LOAD_SAMPLE_NANOS) {
-      double load = Math.min(1, 1e9 * sampleRowCount / sampleNanos / FULL_LOAD_ROWS_PER_SECOND);
-      loadedIntervalNanos = Math.max(INTERVAL_NANOS, (long) (load * MAX_LOADED_INTERVAL_NANOS));
+      rowsPerSecond = 1e9 * sampleRowCount / sampleNanos;
       sampleStartNanos = nowNanos;
       sampleRowCount = 0;
     }
   }
 
+  /** Shortens the interval for a while. Any thread may call it. */
+  public void expediteTransactions(long nowNanos) {
+    expeditedUntilNanos = nowNanos + EXPEDITED_NANOS;
+  }
+
   public void recordStart(long nowNanos) {
-    long intervalNanos = getIntervalNanos();
+    long intervalNanos = getIntervalNanos(nowNanos);
     long unusedNanos = nowNanos - scheduledAtNanos - intervalNanos;
     scheduledAtNanos =
         nowNanos - Longs.constrainToRange(unusedNanos, 0, BURST_COUNT * intervalNanos);
@@ -63,10 +74,16 @@ public final class RateLimiter {
    * was scheduled, which is not positive if they have.
    */
   public long getRemainingNanos(double intervalCount, long nowNanos) {
-    return scheduledAtNanos + (long) (intervalCount * getIntervalNanos()) - nowNanos;
+    return scheduledAtNanos + (long) (intervalCount * getIntervalNanos(nowNanos)) - nowNanos;
   }
 
-  public long getIntervalNanos() {
-    return Math.max(loadedIntervalNanos, isCatchingUp.getAsBoolean() ? CATCH_UP_INTERVAL_NANOS : 0);
+  public long getIntervalNanos(long nowNanos) {
+    int fullLoadRowsPerSecond =
+        expeditedUntilNanos - nowNanos > 0
+            ? EXPEDITED_FULL_LOAD_ROWS_PER_SECOND
+            : FULL_LOAD_ROWS_PER_SECOND;
+    return Math.max(
+        (long) (Math.min(1, rowsPerSecond / fullLoadRowsPerSecond) * MAX_LOADED_INTERVAL_NANOS),
+        isCatchingUp.getAsBoolean() ? CATCH_UP_INTERVAL_NANOS : INTERVAL_NANOS);
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
@@ -45,6 +46,11 @@ public final class Applier {
   private static final int MAX_BACKLOG_BATCH_COUNT =
       Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), 2, HEAP_BATCH_COUNT);
 
+  /** Below these delays, a backlog connection fewer costs the catch-up more than it gains. */
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofMillis(15);
+
+  private static final Duration MAX_LIVE_BATCH_DELAY = Duration.ofMillis(80);
+
   private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -59,6 +65,10 @@ public final class Applier {
   private final ApplyScheduler scheduler;
   private final BaseGate baseGate;
   private final CatchUpCheckpoint checkpoint = new CatchUpCheckpoint();
+  private final BacklogThrottle commitThrottle =
+      new BacklogThrottle(MAX_BACKLOG_BATCH_COUNT, MAX_COMMIT_DELAY);
+  private final BacklogThrottle liveThrottle =
+      new BacklogThrottle(MAX_BACKLOG_BATCH_COUNT, MAX_LIVE_BATCH_DELAY);
   private final Signal signal = new Signal();
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final Queue<ExclusiveJob> exclusiveJobs = new ConcurrentLinkedQueue<>();
@@ -71,8 +81,11 @@ public final class Applier {
 
   private volatile ChangeDeferrer deferrer = ChangeDeferrer.NONE;
   private volatile boolean isCatchingUp;
+  private volatile long longBacklogBatchCount;
   private volatile Map<Integer, ChannelStatus> blockedChannels = Map.of();
+  private final WaitLog waitLog = new WaitLog(LOG::warn);
   private boolean isExclusiveJobRunning;
+  private long catalogVersion;
 
   public Applier(
       long origin,
@@ -100,6 +113,15 @@ public final class Applier {
         "checkpoint",
         CatchUpCheckpoint.INTERVAL,
         tasks.isolateFailures(() -> checkpoint.checkpointIfEnded(database, tasks)));
+    CommitSampler sampler =
+        new CommitSampler(
+            commitThrottle,
+            () -> log.getChannelEnds().getOrDefault(officeId, ChannelPosition.START).rowTotal(),
+            () -> longBacklogBatchCount);
+    tasks.startPeriodic(
+        "commit-sampler",
+        CommitSampler.INTERVAL,
+        tasks.isolateFailures(() -> sampler.sampleCommits(pool)));
     tasks.start("lock-monitor", () -> lockMonitor.run(pool));
     log.subscribe(signal);
   }
@@ -160,14 +182,24 @@ public final class Applier {
         }
       }
       long nowNanos = System.nanoTime();
+      long currentVersion = catalogs.get().getVersion();
+      if (currentVersion != catalogVersion) {
+        catalogVersion = currentVersion;
+        scheduler.cancelRetryDelays(nowNanos);
+      }
       long delayNanos = scheduler.getLiveDelayNanos(nowNanos);
       if (!isExclusiveJobRunning && exclusiveJobs.isEmpty()) {
         scheduler.setHasReplicaTriggers(catalogs.get().observesEachChange());
-        scheduler.scheduleBatches(applied.get(), nowNanos).forEach(this::startBatch);
+        scheduler.setThrottledBatchCount(
+            Math.min(
+                commitThrottle.getConnectionCount(nowNanos),
+                liveThrottle.getConnectionCount(nowNanos)));
+        scheduler.scheduleBatches(applied.get(), nowNanos, this::startBatch);
       } else if (!isExclusiveJobRunning && running.isEmpty()) {
         startExclusiveJob(exclusiveJobs.remove());
       }
       isCatchingUp = scheduler.isCatchingUp();
+      longBacklogBatchCount = scheduler.getLongBacklogBatchCount();
       marks.set(officeId, scheduler.getMark());
       publishWaits(nowNanos);
       signal.await(
@@ -193,6 +225,8 @@ public final class Applier {
         new SegmentBatch(log.getStore(), scheduled, applied.get(), List.copyOf(running));
     boolean overlapsStream = running.stream().anyMatch(SegmentBatch::isStreamed);
     running.add(batch);
+    long startNanos = System.nanoTime();
+    long startCatalogVersion = catalogVersion;
     workers.submit(
         worker -> {
           ApplyFailure failure = worker.runJob(batch, scheduled.getLockPolicy(), overlapsStream);
@@ -204,7 +238,13 @@ public final class Applier {
               failure,
               () -> {
                 running.remove(batch);
-                scheduler.recordResult(scheduled, failure, System.nanoTime());
+                long nowNanos = System.nanoTime();
+                scheduler.recordResult(scheduled, failure, nowNanos);
+                if (failure == null && scheduled.isLive()) {
+                  liveThrottle.recordTransaction(nowNanos - startNanos, nowNanos);
+                } else if (failure != null && startCatalogVersion != catalogVersion) {
+                  scheduler.cancelRetryDelays(nowNanos);
+                }
               });
         });
   }
@@ -248,12 +288,10 @@ public final class Applier {
 
   private void publishWaits(long nowNanos) {
     Map<Integer, ChannelStatus> statuses = new TreeMap<>();
-    for (ApplyScheduler.Wait wait : scheduler.getWaits(nowNanos)) {
+    List<ApplyScheduler.Wait> waits = scheduler.getWaits(nowNanos);
+    waitLog.logNewWaits(waits, nowNanos);
+    for (ApplyScheduler.Wait wait : waits) {
       ChannelStatus previous = blockedChannels.get(wait.channel());
-      if (previous == null) {
-        LOG.warn(
-            "changes of office {} are kept and will be retried: {}", wait.channel(), wait.cause());
-      }
       Instant blockedAt =
           previous == null
               ? Instant.now().minusNanos(nowNanos - wait.sinceNanos())

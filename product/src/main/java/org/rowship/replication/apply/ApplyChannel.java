@@ -20,6 +20,12 @@ final class ApplyChannel {
   private static final Duration OVERDUE_GATE_DURATION = Duration.ofSeconds(1);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
 
+  /** A migration stops the channel of each office that has run it first, usually for a moment. */
+  private static final Duration REPORTED_MIGRATION_DURATION = Duration.ofSeconds(2);
+
+  /** A change of the catalog cancels this delay. */
+  private static final Duration MIGRATION_RETRY_DELAY = Duration.ofSeconds(30);
+
   /** Each failed attempt leaves dead rows and WAL, so a large batch is retried less often. */
   private static final long REWRITE_NANOS_PER_BYTE = 20;
 
@@ -88,11 +94,16 @@ final class ApplyChannel {
     if (isGateWaitAbove(REPORTED_GATE_DURATION, nowNanos)) {
       return gateWait;
     }
-    return failureCount > 1
-            && failureWait != null
-            && nowNanos - failureWait.sinceNanos() > REPORTED_FAILURE_DURATION.toNanos()
+    return failureWait != null && isReported(failureWait, nowNanos)
         ? failureWait
         : partialEntries.getReportedWait(nowNanos);
+  }
+
+  private boolean isReported(ApplyScheduler.Wait wait, long nowNanos) {
+    long waitNanos = nowNanos - wait.sinceNanos();
+    return wait.needsMigration()
+        ? waitNanos > REPORTED_MIGRATION_DURATION.toNanos()
+        : failureCount > 1 && waitNanos > REPORTED_FAILURE_DURATION.toNanos();
   }
 
   /** Returns the number of changes that no batch has taken yet. */
@@ -126,7 +137,7 @@ final class ApplyChannel {
     gateWait =
         cause == null || cause.equals(SegmentGate.APPLYING)
             ? null
-            : extendWait(gateWait, cause, nowNanos);
+            : extendWait(gateWait, cause, /* needsMigration= */ false, nowNanos);
     return cause == null ? entry : null;
   }
 
@@ -181,6 +192,10 @@ final class ApplyChannel {
       } else {
         retryAtNanos += rewriteNanos;
       }
+      // A larger batch shrinks first, because the migration can wait for its earlier entries.
+      if (failure.needsMigration() && batch.getEntries().size() == 1) {
+        retryAtNanos = nowNanos + MIGRATION_RETRY_DELAY.toNanos();
+      }
       isLookaheadNext =
           failure.isInvalidRow()
               && failureCount >= LOOKAHEAD_FAILURE_COUNT
@@ -190,7 +205,8 @@ final class ApplyChannel {
         escalation = new LockEscalation(policy.isQueued() ? policy.firstAttemptNanos() : nowNanos);
       }
       escalation.recordFailure(policy, failure);
-      failureWait = extendWait(failureWait, failure.describeCause(), nowNanos);
+      failureWait =
+          extendWait(failureWait, failure.describeCause(), failure.needsMigration(), nowNanos);
     }
     endBatch();
   }
@@ -212,8 +228,9 @@ final class ApplyChannel {
   }
 
   private ApplyScheduler.Wait extendWait(
-      ApplyScheduler.@Nullable Wait wait, String cause, long nowNanos) {
-    return new ApplyScheduler.Wait(getId(), wait == null ? nowNanos : wait.sinceNanos(), cause);
+      ApplyScheduler.@Nullable Wait wait, String cause, boolean needsMigration, long nowNanos) {
+    return new ApplyScheduler.Wait(
+        getId(), wait == null ? nowNanos : wait.sinceNanos(), cause, needsMigration);
   }
 
   private void endBatch() {

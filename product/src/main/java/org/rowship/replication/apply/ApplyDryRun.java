@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.RowChecks;
 import org.rowship.storage.catalog.Table;
 
@@ -63,6 +65,7 @@ public abstract class ApplyDryRun implements LocalJob {
   private final Set<RowKey> acceptedKeys = new HashSet<>();
 
   private boolean endsAtTriggerFailure;
+  private boolean checksOnlyWriters;
 
   /** The tables that keep only the checks of the migrations from {@link #minVersion}. */
   private Set<Integer> reducedTableIds = Set.of();
@@ -83,6 +86,11 @@ public abstract class ApplyDryRun implements LocalJob {
   public void limitToMigrations(int minVersion) {
     this.minVersion = minVersion;
     reducedTableIds = rejections.keySet().stream().map(RowKey::tableId).collect(Collectors.toSet());
+  }
+
+  /** Makes it apply nothing, and report only the changes that the {@link WriterCheck} rejects. */
+  public void limitToWriters() {
+    checksOnlyWriters = true;
   }
 
   /** Returns the last rejected change of each row. */
@@ -125,6 +133,36 @@ public abstract class ApplyDryRun implements LocalJob {
   protected abstract void tryAllChanges(ApplyTransaction transaction)
       throws SQLException, InterruptedException;
 
+  /**
+   * Records the rejections of the {@link WriterCheck}, and returns the changes that remain to be
+   * tried. {@code changes} must have the schema versions of their origins.
+   */
+  protected List<Change> removeWriterViolations(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    Catalog catalog = transaction.getCatalog();
+    Set<ChangeId> rejectedIds = new HashSet<>();
+    for (Change change : WriterCheck.findRejectedChanges(transaction, changes)) {
+      rejectedIds.add(change.id());
+      recordRejection(
+          catalog.upgradeChanges(List.of(change)).get(0),
+          WriterCheck.describeViolation(catalog, change));
+    }
+    return checksOnlyWriters
+        ? List.of()
+        : changes.stream().filter(change -> !rejectedIds.contains(change.id())).toList();
+  }
+
+  private void recordRejection(Change change, String cause) {
+    if (!acceptedKeys.contains(change.key())) {
+      rejections.put(
+          change.key(),
+          new Rejection(
+              new Change(
+                  change.key(), change.schemaVersionId(), null, change.stamp(), change.base()),
+              cause));
+    }
+  }
+
   /** Leaves later rejections of {@code keys} to a dry run after their acceptable changes. */
   protected void acceptKeys(Set<RowKey> keys) {
     acceptedKeys.addAll(Sets.difference(keys, rejections.keySet()));
@@ -161,12 +199,8 @@ public abstract class ApplyDryRun implements LocalJob {
     if ((endsAtTriggerFailure && !isRejectedByTable(transaction, change, failure))
         || !(reducedTableIds.isEmpty() || reducedTableIds.contains(change.key().tableId()))) {
       throw new OtherRejectionException();
-    } else if (!acceptedKeys.contains(change.key())) {
-      Change stampOnly =
-          new Change(change.key(), change.schemaVersionId(), null, change.stamp(), change.base());
-      String cause = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
-      rejections.put(change.key(), new Rejection(stampOnly, cause));
     }
+    recordRejection(change, String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
     if (refused != null) {
       refused.add(change);
       acceptSplitTransaction(transaction, refused);

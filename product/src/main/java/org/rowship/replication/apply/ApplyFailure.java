@@ -21,6 +21,12 @@ public record ApplyFailure(Kind kind, Exception cause) {
         || SqlStates.isInsufficientPrivilege(cause);
   }
 
+  /** Returns whether a change has a table or a schema version that the catalog lacks. */
+  boolean needsMigration() {
+    return SqlStates.hasState(cause, SqlStates.UNDEFINED_OBJECT)
+        && SqlStates.getServerError(cause) == null;
+  }
+
   /** Returns whether a row violates a {@code NOT NULL} or {@code CHECK} constraint. */
   boolean isInvalidRow() {
     return SqlStates.hasState(cause, "23502|23514");

@@ -5,10 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
@@ -43,10 +42,13 @@ final class ApplyPipeline {
     void writeEdits(List<RowEdit> edits) throws SQLException;
   }
 
-  /** See {@link ObservedWriter#writeAhead}. */
-  @FunctionalInterface
+  /** Writes beside the preceding batches of the same channel. */
   interface EarlyWriter {
-    void writeAhead(CommitLock lock) throws SQLException;
+    /** See {@link ObservedWriter#canQueue}. */
+    boolean canQueue(RowEdit edit) throws SQLException;
+
+    /** See {@link ObservedWriter#writeAhead}. */
+    void writeAhead(CommitLock lock, List<RowEdit> sharedEdits) throws SQLException;
   }
 
   /** The order among transactions that run at the same time. */
@@ -61,6 +63,11 @@ final class ApplyPipeline {
      */
     void releaseEdits(List<RowEdit> edits, EditWriter writer, @Nullable EarlyWriter earlyWriter)
         throws SQLException, InterruptedException;
+
+    /** Returns whether this is a backlog's batch, which usually runs beside others. */
+    default boolean isPipelined() {
+      return false;
+    }
   }
 
   /** Applies changes that the office does not have yet, given in their origins' order. */
@@ -73,42 +80,56 @@ final class ApplyPipeline {
     for (Change change : changes) {
       (catalog.observesEachChange(change.key().tableId()) ? observed : unobserved).add(change);
     }
-    TransactionChecks checks = transaction.getChecks();
-    if (checks.expectsCollision()) {
-      // Finding a collision rolls back and splits the changes, which needs all rows at once.
-      order.releaseEdits(edits, released -> {}, null);
-      if (transaction.isLookahead() && unobserved.size() <= MAX_NET_EFFECT_CHANGE_COUNT) {
-        applyNetEffects(transaction, RowEdit.groupByRow(unobserved));
-      } else {
-        applyBisecting(transaction, unobserved, false);
-      }
-      applyBisecting(transaction, observed, true);
+    if (transaction.getChecks().expectsCollision()) {
+      applyWithCollisions(transaction, edits, unobserved, observed, order);
       return;
     }
     transaction.beginSequence(unobserved);
-    ObservedWriter observedWriter = new ObservedWriter(transaction, observed);
-    // A trigger can read the other tables, so it must not fire before their edits are written.
-    Set<RowKey> unwrittenKeys = new HashSet<>();
-    if (!observed.isEmpty()) {
-      unobserved.forEach(change -> unwrittenKeys.add(change.key()));
+    if (observed.isEmpty()) {
+      ObservedWriter unused = new ObservedWriter(transaction, observed);
+      order.releaseEdits(edits, released -> writeEdits(transaction, released, unused), null);
+    } else {
+      new ObservedBatch(transaction, edits, observed).apply(order);
     }
+  }
+
+  /**
+   * Finding a collision rolls back and splits the changes, which needs all rows at once. The rows
+   * that cannot collide are written once, beside the earlier batches.
+   */
+  private static void applyWithCollisions(
+      ApplyTransaction transaction,
+      List<RowEdit> edits,
+      List<Change> unobserved,
+      List<Change> observed,
+      RowOrder order)
+      throws SQLException, InterruptedException {
+    TransactionChecks checks = transaction.getChecks();
+    Catalog catalog = transaction.getCatalog();
+    Predicate<RowKey> isIndependent =
+        key ->
+            !checks.dependsOnRowOrder(key.tableId()) && !catalog.observesEachChange(key.tableId());
+    List<Change> independent = new ArrayList<>();
+    List<Change> ordered = new ArrayList<>();
+    for (Change change : unobserved) {
+      (isIndependent.test(change.key()) ? independent : ordered).add(change);
+    }
+    transaction.beginSequence(independent);
+    ObservedWriter unused = new ObservedWriter(transaction, List.of());
     order.releaseEdits(
         edits,
-        released -> {
-          writeEdits(transaction, released, observedWriter);
-          released.forEach(edit -> unwrittenKeys.remove(edit.getKey()));
-        },
-        observed.isEmpty()
-            ? null
-            : lock -> {
-              if (unwrittenKeys.isEmpty()) {
-                observedWriter.writeAhead(lock);
-              }
-            });
-    if (!observed.isEmpty()) {
-      transaction.beginSequence(observed);
-      observedWriter.writeRemaining();
+        released ->
+            writeEdits(
+                transaction,
+                released.stream().filter(edit -> isIndependent.test(edit.getKey())).toList(),
+                unused),
+        null);
+    if (transaction.isLookahead() && ordered.size() <= MAX_NET_EFFECT_CHANGE_COUNT) {
+      applyNetEffects(transaction, RowEdit.groupByRow(ordered));
+    } else {
+      applyBisecting(transaction, ordered, false);
     }
+    applyBisecting(transaction, observed, true);
   }
 
   private static void applyBisecting(
@@ -160,7 +181,7 @@ final class ApplyPipeline {
   }
 
   /** Writes the net effect of each edit, but only locks the rows that a trigger observes. */
-  private static void writeEdits(
+  static void writeEdits(
       ApplyTransaction transaction, List<RowEdit> edits, ObservedWriter observedWriter)
       throws SQLException {
     List<Change> netChanges = new ArrayList<>(edits.size());

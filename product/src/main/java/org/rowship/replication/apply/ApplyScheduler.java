@@ -2,8 +2,10 @@ package org.rowship.replication.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.ChannelPosition;
@@ -22,12 +25,17 @@ import org.rowship.storage.log.LogEntry;
 
 /**
  * Decides which log entries form the next apply transactions. Channels that are nearly current
- * share a live batch, for which connections are reserved. A channel with a backlog gets batches of
- * its own, several at a time. So does a channel whose last batch failed, one at a time, so that it
- * delays no other. It has no threads or clock, and belongs to its caller's thread.
+ * share live batches, for which connections are reserved. A channel with a backlog gets batches of
+ * its own, several at a time, and short backlogs go first. So does a channel whose last batch
+ * failed, one at a time, so that it delays no other. It has no threads or clock, and belongs to its
+ * caller's thread.
  */
 public final class ApplyScheduler {
-  private static final int MAX_LIVE_BATCH_COUNT = 2;
+  private static final int RESERVED_LIVE_BATCH_COUNT = 2;
+
+  /** Live changes are divided among connections if each gets this many. */
+  private static final int MIN_DIVIDED_ROW_COUNT = 200;
+
   private static final int BATCH_ROW_COUNT = 1000;
 
   /** The running batches must fit a survivor space, or wide rows cause full collections. */
@@ -35,6 +43,9 @@ public final class ApplyScheduler {
 
   /** A channel with more pending changes has a backlog. */
   private static final int BACKLOG_ROW_COUNT = 1000;
+
+  /** A channel with at most this many pending changes is late, and precedes longer backlogs. */
+  private static final int MAX_LATE_ROW_COUNT = 20_000;
 
   /** A decoded change takes about 400 bytes of heap, however small its image is. */
   private static final int MAX_DECODED_ROW_COUNT = 100_000;
@@ -50,7 +61,11 @@ public final class ApplyScheduler {
   private static final double LIVE_INTERVAL_COUNT = 0.5;
 
   /** Why {@code channel} has made no progress since {@code sinceNanos}. */
-  public record Wait(int channel, long sinceNanos, String cause) {}
+  public record Wait(int channel, long sinceNanos, String cause, boolean needsMigration) {
+    public Wait(int channel, long sinceNanos, String cause) {
+      this(channel, sinceNanos, cause, false);
+    }
+  }
 
   private final int maxBacklogBatchCount;
   private final SegmentGate gate;
@@ -62,9 +77,12 @@ public final class ApplyScheduler {
 
   private final List<ScheduledBatch> running = new ArrayList<>();
   private int batchRowCount = BATCH_ROW_COUNT;
+  private int throttledBatchCount;
+  private long longBacklogBatchCount;
 
   public ApplyScheduler(int maxBacklogBatchCount, SegmentGate gate, long nowNanos) {
     this.maxBacklogBatchCount = maxBacklogBatchCount;
+    throttledBatchCount = maxBacklogBatchCount;
     this.gate = gate;
     rateLimiter = new RateLimiter(this::isCatchingUp, nowNanos);
   }
@@ -72,6 +90,16 @@ public final class ApplyScheduler {
   /** Smaller batches share fewer keys, and a shared key ends {@link ObservedWriter#writeAhead}. */
   void setHasReplicaTriggers(boolean hasReplicaTriggers) {
     batchRowCount = hasReplicaTriggers ? BATCH_ROW_COUNT / 2 : BATCH_ROW_COUNT;
+  }
+
+  /** Limits the batches of long backlogs. Late channels and retries can use all connections. */
+  void setThrottledBatchCount(int batchCount) {
+    throttledBatchCount = batchCount;
+  }
+
+  /** Returns how many batches of long backlogs have started. */
+  long getLongBacklogBatchCount() {
+    return longBacklogBatchCount;
   }
 
   public boolean hasChannel(int channel) {
@@ -85,19 +113,27 @@ public final class ApplyScheduler {
     roundRobin.add(channel);
   }
 
-  /** Returns the batches to start now, in order. The caller reports the result of each. */
-  public List<ScheduledBatch> scheduleBatches(VersionVector applied, long nowNanos)
-      throws SQLException {
-    int firstIndex = running.size();
-    if (getLiveDelayNanos(nowNanos) <= 0
-        && countRunning(ScheduledBatch::isLive) < MAX_LIVE_BATCH_COUNT) {
-      scheduleLiveBatch(applied, nowNanos);
+  /**
+   * Passes the batches to start now to {@code starter}, in order. It gets the live ones before any
+   * backlog is read. The caller reports the result of each.
+   */
+  public void scheduleBatches(
+      VersionVector applied, long nowNanos, Consumer<ScheduledBatch> starter) throws SQLException {
+    if (getLiveDelayNanos(nowNanos) <= 0) {
+      for (ScheduledBatch batch : createLiveBatches(applied, nowNanos)) {
+        running.add(batch);
+        starter.accept(batch);
+      }
     }
-    boolean isScheduled = true;
-    while (isScheduled && !isCatchingUp()) {
-      isScheduled = scheduleBacklogBatch(applied, nowNanos);
+    while (countRunning(batch -> !batch.isLive()) < maxBacklogBatchCount
+        && countFreeConnections() > 0) {
+      ScheduledBatch batch = createOwnBatch(applied, nowNanos);
+      if (batch == null) {
+        return;
+      }
+      running.add(batch);
+      starter.accept(batch);
     }
-    return List.copyOf(running.subList(firstIndex, running.size()));
   }
 
   /** Records that {@code batch} has committed, or else rolled back with {@code failure}. */
@@ -120,7 +156,7 @@ public final class ApplyScheduler {
 
   /** Returns whether backlogs occupy all of their connections. */
   public boolean isCatchingUp() {
-    return countRunning(batch -> !batch.isLive()) >= maxBacklogBatchCount;
+    return countRunning(batch -> !batch.isLive()) >= throttledBatchCount;
   }
 
   /** Lets each failed channel retry at once, because the cause may be gone. */
@@ -146,30 +182,85 @@ public final class ApplyScheduler {
         .toList();
   }
 
-  private void scheduleLiveBatch(VersionVector applied, long nowNanos) throws SQLException {
-    List<LogEntry> entries = new ArrayList<>();
+  private int countFreeConnections() {
+    return maxBacklogBatchCount + RESERVED_LIVE_BATCH_COUNT - running.size();
+  }
+
+  /** Heavy live traffic also takes free backlog connections, but leaves two for other batches. */
+  private List<ScheduledBatch> createLiveBatches(VersionVector applied, long nowNanos)
+      throws SQLException {
+    int maxBatchCount =
+        Math.min(
+            countFreeConnections(),
+            Math.max(RESERVED_LIVE_BATCH_COUNT, maxBacklogBatchCount)
+                - countRunning(ScheduledBatch::isLive));
+    List<List<LogEntry>> channelEntries =
+        maxBatchCount > 0 ? takeLiveEntries(applied, nowNanos) : List.of();
+    if (channelEntries.isEmpty()) {
+      return List.of();
+    }
+    rateLimiter.recordStart(nowNanos);
+    long totalRowCount = channelEntries.stream().mapToLong(ApplyScheduler::countRows).sum();
+    long batchCount =
+        Longs.constrainToRange(totalRowCount / MIN_DIVIDED_ROW_COUNT, 1, maxBatchCount);
+    // Each channel goes to the batch in whose share of all rows its first row falls.
+    Map<Long, List<LogEntry>> entriesByBatch = new TreeMap<>();
+    long firstRowIndex = 0;
+    for (List<LogEntry> entries : channelEntries) {
+      entriesByBatch
+          .computeIfAbsent(firstRowIndex * batchCount / totalRowCount, key -> new ArrayList<>())
+          .addAll(entries);
+      firstRowIndex += countRows(entries);
+    }
+    return entriesByBatch.values().stream()
+        .map(
+            entries ->
+                new ScheduledBatch(
+                    entries, true, /* isLookahead= */ false, LockPolicy.SHORT_TIMEOUT))
+        .toList();
+  }
+
+  /** Counts an entry without rows as one. */
+  private static long countRows(List<LogEntry> entries) {
+    long rowCount = 0;
+    for (LogEntry entry : entries) {
+      rowCount += Math.max(1, entry.segment().rowCount());
+    }
+    return rowCount;
+  }
+
+  /** Returns a list for each channel that can join a live batch. */
+  private List<List<LogEntry>> takeLiveEntries(VersionVector applied, long nowNanos)
+      throws SQLException {
+    List<List<LogEntry>> channelEntries = new ArrayList<>();
     long freeBytes = ScheduledBatch.MAX_IMAGE_BYTES;
     for (ApplyChannel channel : channels.values()) {
       LogEntry next = channel.isRunning() ? null : channel.peekEntry(applied, nowNanos);
       if (next != null && !needsOwnBatch(channel, next) && freeBytes > 0) {
-        for (LogEntry entry :
-            channel.takeEntries(applied, BACKLOG_ROW_COUNT, ScheduledBatch.MAX_IMAGE_BYTES / 8)) {
-          entries.add(entry);
+        List<LogEntry> entries =
+            channel.takeEntries(applied, BACKLOG_ROW_COUNT, ScheduledBatch.MAX_IMAGE_BYTES / 8);
+        channelEntries.add(entries);
+        for (LogEntry entry : entries) {
           freeBytes -= entry.segment().imageBytes();
         }
       }
     }
-    if (!entries.isEmpty()) {
-      rateLimiter.recordStart(nowNanos);
-      running.add(
-          new ScheduledBatch(entries, true, /* isLookahead= */ false, LockPolicy.SHORT_TIMEOUT));
-    }
+    return channelEntries;
   }
 
-  /** Returns false if no channel can start a batch of its own. */
-  private boolean scheduleBacklogBatch(VersionVector applied, long nowNanos) throws SQLException {
-    for (ApplyChannel channel : roundRobin) {
-      LogEntry next = channel.peekEntry(applied, nowNanos);
+  /** Returns null if no channel can start a batch of its own. */
+  private @Nullable ScheduledBatch createOwnBatch(VersionVector applied, long nowNanos)
+      throws SQLException {
+    List<ApplyChannel> candidates = new ArrayList<>(roundRobin);
+    // Among many backlogs, a busy channel would get too few turns to become current again.
+    candidates.sort(Comparator.comparing(channel -> !isLate(channel)));
+    // A batch that waits for a lock uses neither the CPU nor the disk.
+    boolean isThrottled =
+        countRunning(batch -> !batch.isLive() && !batch.getLockPolicy().isQueued())
+            >= throttledBatchCount;
+    for (ApplyChannel channel : candidates) {
+      boolean isLongBacklog = isLongBacklog(channel);
+      LogEntry next = isThrottled && isLongBacklog ? null : channel.peekEntry(applied, nowNanos);
       if (next == null
           || !needsOwnBatch(channel, next)
           || waitsForStream(channel, next)
@@ -197,12 +288,22 @@ public final class ApplyScheduler {
               ? channel.takeEntries(applied, LOOKAHEAD_ROW_COUNT, LOOKAHEAD_IMAGE_BYTES)
               : channel.takeEntries(
                   applied, Math.max(1, batchRowCount >> shift), BATCH_IMAGE_BYTES);
-      running.add(new ScheduledBatch(entries, false, isLookahead, policy));
+      longBacklogBatchCount += isLongBacklog ? 1 : 0;
       roundRobin.remove(channel);
       roundRobin.add(channel);
-      return true;
+      return new ScheduledBatch(entries, false, isLookahead, policy);
     }
-    return false;
+    return null;
+  }
+
+  private static boolean isLongBacklog(ApplyChannel channel) {
+    return channel.getFailureCount() == 0 && channel.getPendingRowCount() > MAX_LATE_ROW_COUNT;
+  }
+
+  private static boolean isLate(ApplyChannel channel) {
+    return channel.getFailureCount() == 0
+        && channel.getPendingRowCount() > BACKLOG_ROW_COUNT
+        && channel.getPendingRowCount() <= MAX_LATE_ROW_COUNT;
   }
 
   /** A transaction is never split, so it can have many times the rows of a batch. */

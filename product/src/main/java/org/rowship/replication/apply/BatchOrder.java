@@ -23,7 +23,8 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
   private static final int MIN_RELEASED_EDIT_COUNT = 32;
 
   /**
-   * Writing ahead stops at the first shared key, so it starts when only this many batches precede.
+   * Writing ahead stops at the first shared key whose updates cannot be queued, so it starts when
+   * only this many batches precede.
    */
   private static final int MAX_WRITE_AHEAD_DISTANCE = 2;
 
@@ -89,22 +90,32 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
         List<Blocker> remaining = blockers.subList(index, blockers.size());
         BitSet ready = (BitSet) pending.clone();
         remaining.forEach(blocker -> ready.andNot(blocker.sharedEdits()));
+        List<RowEdit> queueable =
+            hasWrittenAhead || earlyWriter == null
+                ? List.of()
+                : selectQueueable(edits, remaining, earlyWriter);
         boolean writesAhead =
             !hasWrittenAhead
-                && (remaining.size() <= MAX_WRITE_AHEAD_DISTANCE || ready.equals(pending));
+                && (remaining.size() <= MAX_WRITE_AHEAD_DISTANCE
+                    || ready.cardinality() + queueable.size() == pending.cardinality());
         if (ready.cardinality() >= minEditCount || (writesAhead && earlyWriter != null)) {
           writer.writeEdits(selectEdits(edits, ready));
           pending.andNot(ready);
           minEditCount = MIN_RELEASED_EDIT_COUNT;
         }
         if (writesAhead && earlyWriter != null) {
-          writeAhead(blockers, earlyWriter);
+          writeAhead(blockers, earlyWriter, queueable);
           hasWrittenAhead = true;
         }
       }
       awaitPredecessor(next);
     }
     writer.writeEdits(selectEdits(edits, pending));
+  }
+
+  @Override
+  public boolean isPipelined() {
+    return commitLock != null;
   }
 
   void releaseSuccessors(boolean hasCommitted) {
@@ -115,15 +126,36 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
   }
 
   /** The channel's last batch commits only after the others, so its lock stands for them all. */
-  private void writeAhead(List<Blocker> blockers, ApplyPipeline.EarlyWriter writer)
+  private void writeAhead(
+      List<Blocker> blockers, ApplyPipeline.EarlyWriter writer, List<RowEdit> queueable)
       throws SQLException {
     CommitLock lock = null;
     for (Blocker blocker : blockers) {
       lock = scheduled.sharesChannel(blocker.batch().scheduled) ? blocker.batch().commitLock : lock;
     }
     if (lock != null) {
-      writer.writeAhead(lock);
+      writer.writeAhead(lock, queueable);
     }
+  }
+
+  /** The lock that the triggers wait for orders only the batches of the same channel. */
+  private List<RowEdit> selectQueueable(
+      List<RowEdit> edits, List<Blocker> blockers, ApplyPipeline.EarlyWriter writer)
+      throws SQLException {
+    BitSet shared = new BitSet();
+    BitSet sharedAcrossChannels = new BitSet();
+    for (Blocker blocker : blockers) {
+      (scheduled.sharesChannel(blocker.batch().scheduled) ? shared : sharedAcrossChannels)
+          .or(blocker.sharedEdits());
+    }
+    shared.andNot(sharedAcrossChannels);
+    List<RowEdit> queueable = new ArrayList<>();
+    for (RowEdit edit : selectEdits(edits, shared)) {
+      if (writer.canQueue(edit)) {
+        queueable.add(edit);
+      }
+    }
+    return queueable;
   }
 
   private boolean hasEnded() {

@@ -79,6 +79,6 @@ public final class ChannelDryRun extends ApplyDryRun {
     if (keys.size() < MAX_CHANGE_COUNT) {
       changes.forEach(change -> keys.add(change.key()));
     }
-    return transaction.getCatalog().upgradeChanges(changes);
+    return transaction.getCatalog().upgradeChanges(removeWriterViolations(transaction, changes));
   }
 }

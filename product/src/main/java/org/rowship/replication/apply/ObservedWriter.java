@@ -2,6 +2,7 @@ package org.rowship.replication.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -21,6 +22,7 @@ import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.store.CommitLock;
+import org.rowship.storage.store.QueuedUpdates;
 import org.rowship.storage.store.RowLoop;
 import org.rowship.storage.store.RowRun;
 import org.rowship.storage.store.RowStore;
@@ -75,7 +77,7 @@ final class ObservedWriter {
     }
     List<Change> netChanges =
         edits.stream()
-            .filter(RowEdit::isChain)
+            .filter(edit -> edit.isChain() && !matchedKeys.contains(edit.getKey()))
             .map(edit -> edit.getLast().withBase(edit.getBase()))
             .toList();
     for (Map.Entry<SchemaVersion, List<Change>> group :
@@ -84,16 +86,50 @@ final class ObservedWriter {
     }
   }
 
-  /**
-   * Writes the first run, as far as its rows are locked, before the holder of {@code lock} commits.
-   */
-  void writeAhead(CommitLock lock) throws SQLException {
-    RowRun run = new RowRun();
-    while (hasNextMatch(false)
-        && !getTable(changes.get(nextIndex)).writeTraits().hasEarlyTrigger()
-        && tryExtendRun(run, changes.get(nextIndex))) {
-      nextIndex++;
+  /** Returns whether all changes of {@code edit} can be {@link QueuedUpdates}. */
+  boolean canQueue(RowEdit edit) throws SQLException {
+    if (!edit.isChain() || edit.getBase().equals(ChangeId.NONE) || edit.getLast().isDelete()) {
+      return false;
     }
+    ByteBuffer uniqueImage = projectUniqueImage(edit.getLast());
+    for (Change change : edit.getChanges()) {
+      if (!canQueueUpdate(change, uniqueImage)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Writes the first run before the holder of {@code lock} commits. It has the changes of the
+   * locked rows, and with {@code queuesUpdates} their repeated updates.
+   *
+   * @param sharedEdits edits that it {@link #canQueue}, whose rows are not locked
+   */
+  void writeAhead(CommitLock lock, boolean queuesUpdates, List<RowEdit> sharedEdits)
+      throws SQLException {
+    Map<RowKey, RowEdit> sharedByKey = Maps.uniqueIndex(sharedEdits, RowEdit::getKey);
+    List<Change> sharedChanges = new ArrayList<>();
+    RowRun run = new RowRun();
+    for (; nextIndex < changes.size(); nextIndex++) {
+      Change change = changes.get(nextIndex);
+      RowEdit shared = matchedKeys.contains(change.key()) ? null : sharedByKey.get(change.key());
+      if (getTable(change).writeTraits().hasEarlyTrigger()) {
+        break;
+      } else if (shared != null && tryQueueUpdate(run, change)) {
+        // The update fails the statement unless it matches, and locks the row if it does.
+        matchedKeys.add(change.key());
+        uniqueImages.put(change.key(), projectUniqueImage(change));
+        sharedChanges.add(shared.getLast().withBase(shared.getBase()));
+      } else if (!hasNextMatch(false)
+          || !(tryExtendRun(run, change)
+              || (queuesUpdates
+                  && canQueueUpdate(change, uniqueImages.get(change.key()))
+                  && tryQueueUpdate(run, change)))) {
+        break;
+      }
+    }
+    transaction.getChecks().recordWrites(sharedChanges);
     triggerCheck.expectWrites(run.getWrites().size());
     run.executeWrites(transaction.getConnection(), transaction.getArrivals(), lock);
   }
@@ -163,9 +199,6 @@ final class ObservedWriter {
   private void lockGroup(SchemaVersion schemaVersion, List<Change> netChanges) throws SQLException {
     RowStore rows = transaction.getRowStore(schemaVersion);
     TombstoneStore tombstones = transaction.getTombstoneStore(schemaVersion);
-    uniqueColumnsByTableId.put(
-        schemaVersion.tableId(),
-        UniqueColumns.of(transaction.getCatalog().getTable(schemaVersion.tableId())));
     Map<RowKey, RowStore.LockedRow> locked =
         rows.lockRows(
             netChanges.stream().filter(change -> !change.base().equals(ChangeId.NONE)).toList());
@@ -251,11 +284,7 @@ final class ObservedWriter {
   private boolean tryExtendRun(RowRun run, Change change) throws SQLException {
     RowKey key = change.key();
     ByteBuffer replaced = uniqueImages.get(key);
-    ByteBuffer image =
-        change.values() == null
-            ? null
-            : requireNonNull(uniqueColumnsByTableId.get(key.tableId()))
-                .projectImage(change.values());
+    ByteBuffer image = change.isDelete() ? null : projectUniqueImage(change);
     if ((replaced != null || image != null)
         && !run.tryAddWrite(
             new RowWrite(getTable(change), change, chooseOperation(replaced, image)))) {
@@ -264,6 +293,36 @@ final class ObservedWriter {
     uniqueImages.compute(key, (unusedKey, unusedImage) -> image);
     stamps.compute(key, (unusedKey, unusedStamp) -> image == null ? null : change.stamp());
     return true;
+  }
+
+  /** A queued update follows the run's later writes, so it must not change a unique value. */
+  private boolean canQueueUpdate(Change change, @Nullable ByteBuffer replacedUniqueImage)
+      throws SQLException {
+    Table table = getTable(change);
+    return !change.isDelete()
+        && !change.stamp().mayBeTransfer()
+        && table.observesEachChange()
+        && !table.writeTraits().hasEarlyTrigger()
+        && !table.writeTraits().hasStatementTrigger()
+        && projectUniqueImage(change).equals(replacedUniqueImage);
+  }
+
+  private boolean tryQueueUpdate(RowRun run, Change change) throws SQLException {
+    boolean isAdded =
+        run.tryAddWrite(new RowWrite(getTable(change), change, RowWrite.Operation.QUEUED_UPDATE));
+    if (isAdded) {
+      stamps.put(change.key(), change.stamp());
+    }
+    return isAdded;
+  }
+
+  private ByteBuffer projectUniqueImage(Change change) throws SQLException {
+    Table table = getTable(change);
+    // This throws if the change's migration has not run here.
+    transaction.getCatalog().getSchemaVersion(table.id(), change.schemaVersionId());
+    return uniqueColumnsByTableId
+        .computeIfAbsent(table.id(), unused -> UniqueColumns.of(table))
+        .projectImage(requireNonNull(change.values()));
   }
 
   private static RowWrite.Operation chooseOperation(

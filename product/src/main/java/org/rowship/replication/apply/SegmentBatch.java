@@ -106,6 +106,7 @@ final class SegmentBatch implements ApplyJob {
         order.setCommitLock(CommitLock.acquire(transaction.getConnection()));
       }
       List<Change> changes = scheduled.readChanges(store, alreadyKnown);
+      WriterCheck.checkChanges(transaction, changes);
       transaction.saveLateValues(changes);
       ApplyPipeline.applyChanges(
           transaction, transaction.getCatalog().upgradeChanges(changes), order);
@@ -134,6 +135,7 @@ final class SegmentBatch implements ApplyJob {
         pipeline.submit(
             byteCount,
             step -> {
+              WriterCheck.checkChanges(step, chunk);
               step.saveLateValues(chunk);
               ApplyPipeline.applyChanges(step, upgraded, ApplyPipeline.RowOrder.EXCLUSIVE);
             });

@@ -1,12 +1,12 @@
 package org.rowship.replication.constraint;
 
-import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -24,9 +24,10 @@ public final class AwaitedDependencies {
   static void addMissing(
       Connection connection, DependencyVector dependencyVector, VersionVector applied)
       throws SQLException {
-    Map<Integer, Long> counts = new HashMap<>(dependencyVector.countsByChannel());
-    counts.keySet().retainAll(dependencyVector.getMissingCounts(applied).keySet());
-    if (!counts.isEmpty()) {
+    Set<Integer> channels = dependencyVector.getMissingCounts(applied).keySet();
+    if (!channels.isEmpty()) {
+      Map<Integer, Long> counts = dependencyVector.asMap();
+      counts.keySet().retainAll(channels);
       executeUpdate(
           connection, "INSERT INTO rowship.awaited_dependency SELECT * FROM " + COUNTS, counts);
     }
@@ -38,7 +39,7 @@ public final class AwaitedDependencies {
         connection,
         "SELECT channel, max(change_count) FROM rowship.awaited_dependency GROUP BY channel",
         row -> counts.put(row.getInt(1), row.getLong(2)));
-    return new DependencyVector(ImmutableSortedMap.copyOf(counts));
+    return DependencyVector.of(counts);
   }
 
   /** Deletes the rows that are covered by these counts, and those below their channel's highest. */

@@ -17,9 +17,12 @@ import org.rowship.storage.log.AppliedVersionVector;
  * An office's constraints that span rows, and the channels that have met a collision. Thread-safe.
  */
 public final class Constraints {
+  /** An unexpected collision rolls back about this many running batches of its channel. */
+  private static final int ORDERED_BATCH_COUNT = 8;
+
   private final int officeId;
   private final AppliedVersionVector applied;
-  private final Set<Integer> collidingChannels = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Integer> orderedBatchCountsByChannel = new ConcurrentHashMap<>();
   private final Map<Integer, Set<Integer>> lockedTableIdsByChannel = new ConcurrentHashMap<>();
   private final DependencyVectorWaits waits = new DependencyVectorWaits();
   private volatile Definitions definitions;
@@ -69,7 +72,7 @@ public final class Constraints {
       VersionVector versionVector,
       DependencyVector dependencyVector)
       throws SQLException {
-    if (!dependencyVector.countsByChannel().isEmpty()) {
+    if (!dependencyVector.isEmpty()) {
       AwaitedDependencies.addMissing(
           connection, dependencyVector, applied.get().union(versionVector));
     }
@@ -80,7 +83,18 @@ public final class Constraints {
   /** After a collision, the next batches of the same channels are applied in order. */
   public void recordFailure(VersionVector versionVector, Exception failure) {
     if (failure instanceof SQLException sql && TransactionChecks.isCollision(sql)) {
-      collidingChannels.addAll(getChannels(versionVector));
+      recordCollision(getChannels(versionVector));
+    }
+  }
+
+  void recordCollision(Set<Integer> channels) {
+    channels.forEach(channel -> orderedBatchCountsByChannel.put(channel, ORDERED_BATCH_COUNT));
+  }
+
+  void recordBatchWithoutCollision(Set<Integer> channels) {
+    for (int channel : channels) {
+      orderedBatchCountsByChannel.computeIfPresent(
+          channel, (key, batchCount) -> batchCount > 1 ? batchCount - 1 : null);
     }
   }
 
@@ -120,7 +134,7 @@ public final class Constraints {
 
   /** Returns the channels whose next batch is applied in order. */
   Set<Integer> getCollidingChannels() {
-    return collidingChannels;
+    return orderedBatchCountsByChannel.keySet();
   }
 
   /** Returns the tables that each channel's next batch locks before it writes. */

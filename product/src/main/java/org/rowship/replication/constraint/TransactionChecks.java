@@ -74,7 +74,7 @@ public final class TransactionChecks {
     expectsCollision = !Collections.disjoint(channels, constraints.getCollidingChannels());
   }
 
-  /** Returns whether the last attempt of one of the transaction's channels met a collision. */
+  /** Returns whether a recent attempt of one of the transaction's channels met a collision. */
   public boolean expectsCollision() {
     return expectsCollision;
   }
@@ -316,7 +316,9 @@ public final class TransactionChecks {
       constraints.recordCommit(channels);
       constraints.getLockedTableIdsByChannel().keySet().removeAll(channels);
       if (expectsCollision && !hasCollided) {
-        constraints.getCollidingChannels().removeAll(channels);
+        constraints.recordBatchWithoutCollision(channels);
+      } else if (expectsCollision && channels.size() == 1) {
+        constraints.recordCollision(channels);
       }
     }
   }

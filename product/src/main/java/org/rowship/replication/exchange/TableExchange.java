@@ -178,7 +178,8 @@ public final class TableExchange implements AutoCloseable {
 
   private void loadChanges(List<Change> changes) throws SQLException, InterruptedException {
     if (!new LateValues(() -> control, catalog, changes).isEmpty()) {
-      throw new ExchangeRefusedException("it has values of a dropped column or a removed table");
+      throw new ExchangeRefusedException(
+          "it has values of a dropped column, a removed table or an expired partition");
     }
     List<Change> upgraded = catalog.upgradeChanges(changes);
     if (source.isTransaction()) {

@@ -74,6 +74,11 @@ public final class Receipts {
     int officeId = replication.getOfficeId();
     if (crashEpoch == 0) {
       crashEpoch = Sql.queryLong(connection, "SELECT rowship.get_crash_epoch()");
+      if (crashEpoch == 0) {
+        // The checkpointer has not started yet, and 0 is the epoch of an earlier release's
+        // receipts.
+        return;
+      }
     }
     if (capture != null && capture.isDone()) {
       Receipt receipt =

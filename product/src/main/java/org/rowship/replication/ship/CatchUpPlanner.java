@@ -3,6 +3,7 @@ package org.rowship.replication.ship;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalDouble;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.CatchUpCosts;
@@ -80,13 +81,18 @@ final class CatchUpPlanner {
   private boolean isSnapshotBetter(
       Mark mark, ChannelPosition backlog, double linkBytesPerSecond, boolean canExchange)
       throws SQLException {
+    OptionalDouble heldShare = shipper.getHeldShare();
+    if (heldShare.isEmpty()) {
+      return false;
+    }
     // After a restore or a move, the mark is far behind what the peer knows.
     long changeCount =
         Math.min(
             backlog.rowTotal(), local.applied().get().subtract(mark.versionVector()).getCount());
     long byteCount =
         (long) (backlog.byteTotal() / (double) Math.max(1, backlog.rowTotal()) * changeCount);
-    CatchUpCosts costs = new CatchUpCosts(changeCount, byteCount, linkBytesPerSecond);
+    CatchUpCosts costs =
+        new CatchUpCosts(changeCount, byteCount, linkBytesPerSecond, heldShare.getAsDouble());
     return costs.isReplayTooSlow()
         && costs.isSnapshotMuchFaster(local.snapshotSender().estimateRowCount(), canExchange);
   }

@@ -3,10 +3,13 @@ package org.rowship.replication.ship;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,7 @@ import org.rowship.core.segment.PayloadFilter;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SegmentFilter;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.subset.PartialLinkPacing;
 import org.rowship.core.subset.Subscription;
 import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.ChunkReader;
@@ -30,24 +34,38 @@ import org.rowship.storage.log.TransactionProgress;
  */
 final class FilteredSender {
   /**
-   * Counters without changes wait this long for the channel's next change, which saves link bytes.
+   * Counters without changes wait for the channel's next change or the next progress report, which
+   * saves link bytes, and at most this long.
    */
-  private static final long MAX_DELAY_NANOS = 1_000_000_000;
+  private static final long MAX_DELAY_NANOS = 1_500_000_000;
+
+  /** Fewer changes are decoded sooner than a thread that waits for them is woken. */
+  private static final int MIN_GATED_ROW_COUNT = 32;
 
   private final LocalOffice local;
   private final Subscription subscription;
   private final FrameWriter frames;
+  private final PartialLinkPacing pacing;
   private final Peer peer;
   private final Consumer<Segment> segmentSender;
   private final Map<Long, Integer> sentChunkCounts;
 
   /** By channel, what its cursor has passed and the peer has not been sent. */
-  private final Map<Integer, UnsentSegments> unsentByChannel = new TreeMap<>();
+  private final Map<Integer, UnsentSegments> unsentByChannel = new HashMap<>();
+
+  /** Those of {@link #unsentByChannel} that have changes. Most have only counters. */
+  private final Set<Integer> channelsWithChanges = new TreeSet<>();
+
+  /** No entry of {@link #unsentByChannel} is older. */
+  private long oldestUnsentNanos;
 
   private final Map<Integer, PayloadTransfer> transfersByChannel = new HashMap<>();
 
   /** By channel, a change whose table a migration has yet to add at this office. */
   private final Map<Integer, Change> unscopedChanges = new HashMap<>();
+
+  private long readChangeCount;
+  private long heldChangeCount;
 
   private record UnsentSegments(
       SegmentFilter filter, ChannelCursor cursor, ChannelPosition start, long sinceNanos) {}
@@ -70,14 +88,17 @@ final class FilteredSender {
       LocalOffice local,
       Message.Hello hello,
       FrameWriter frames,
+      PartialLinkPacing pacing,
       Peer peer,
       Consumer<Segment> segmentSender) {
     this.local = local;
     this.frames = frames;
+    this.pacing = pacing;
     this.peer = peer;
     this.segmentSender = segmentSender;
     subscription = hello.subscription();
     sentChunkCounts = hello.chunkCounts();
+    oldestUnsentNanos = local.ticker().read();
   }
 
   /** Returns whether {@code channel} waits for a migration, without which it cannot be filtered. */
@@ -89,10 +110,45 @@ final class FilteredSender {
     return unscopedChanges.containsKey(channel);
   }
 
+  OptionalDouble getHeldShare() {
+    return readChangeCount == 0
+        ? OptionalDouble.empty()
+        : OptionalDouble.of((double) heldChangeCount / (double) readChangeCount);
+  }
+
   /** Returns the position up to which the peer has been sent the channel of {@code cursor}. */
   ChannelPosition getSentPosition(ChannelCursor cursor) {
     UnsentSegments unsent = unsentByChannel.get(cursor.getChannel());
     return unsent == null ? cursor.getPosition() : unsent.start();
+  }
+
+  /** Returns whether {@link #sendNext} needs neither a query nor to decode a large block. */
+  boolean isNextCached(ChannelCursor cursor) {
+    LogEntry entry = cursor.peekCached();
+    ChunkReader.Position position = entry == null ? null : findNextBlock(entry);
+    return entry != null
+        && (position == null
+            || entry.segment().rowCount() < MIN_GATED_ROW_COUNT
+            || local.subsets().indexes.hasBlock(entry, position));
+  }
+
+  /** Decodes the block that {@link #sendNext} will filter, for all links. */
+  void loadNextBlock(ChannelCursor cursor) throws SQLException {
+    LogEntry entry = requireNonNull(cursor.peek());
+    ChunkReader.Position position = findNextBlock(entry);
+    if (position != null) {
+      local.subsets().indexes.readBlock(local.log().getStore(), entry, position);
+    }
+  }
+
+  /** Returns null if all blocks of {@code entry} are filtered. */
+  private ChunkReader.@Nullable Position findNextBlock(LogEntry entry) {
+    ChunkedPayload payload = entry.segment().chunkedPayload();
+    PayloadTransfer transfer = transfersByChannel.get(entry.segment().getChannel());
+    if (payload == null || transfer == null || !transfer.end.equals(entry.end())) {
+      return ChunkReader.Position.START;
+    }
+    return transfer.position.chunkIndex() == payload.chunkCount() ? null : transfer.position;
   }
 
   /**
@@ -123,23 +179,67 @@ final class FilteredSender {
           cursor.getChannel(),
           new UnsentSegments(filter, cursor, cursor.getPosition(), local.ticker().read()));
     }
+    if (filter.getChangeCount() > 0) {
+      channelsWithChanges.add(cursor.getChannel());
+    } else if (earlier != null) {
+      channelsWithChanges.remove(cursor.getChannel());
+    }
     cursor.advance();
   }
 
-  /** Sends the changes of each channel that is live, and all that has waited too long. */
-  void sendDueSegments(Predicate<ChannelCursor> isLive) {
+  /**
+   * Sends the changes of the live channels if their round is due, and all that has waited too long.
+   *
+   * @return the time until those changes are due, or {@link Long#MAX_VALUE} if none is left
+   */
+  long sendDueSegments(Predicate<ChannelCursor> isLive) {
     long nowNanos = local.ticker().read();
-    for (UnsentSegments unsent : List.copyOf(unsentByChannel.values())) {
-      if (nowNanos - unsent.sinceNanos() >= MAX_DELAY_NANOS
-          || (unsent.filter().hasChanges() && isLive.test(unsent.cursor()))) {
-        sendUnsent(unsent.cursor().getChannel());
+    if (nowNanos - oldestUnsentNanos >= MAX_DELAY_NANOS) {
+      sendOverdueSegments(nowNanos);
+    }
+    List<Integer> roundChannels = new ArrayList<>();
+    int changeCount = 0;
+    boolean hasSharedChange = false;
+    for (int channel : channelsWithChanges) {
+      UnsentSegments unsent = requireNonNull(unsentByChannel.get(channel));
+      if (isLive.test(unsent.cursor())) {
+        roundChannels.add(channel);
+        changeCount += unsent.filter().getChangeCount();
+        hasSharedChange |= unsent.filter().hasSharedChanges();
       }
     }
+    if (changeCount > 0) {
+      long delayNanos = pacing.getRoundDelayNanos(changeCount, hasSharedChange, nowNanos);
+      if (delayNanos > 0) {
+        return delayNanos;
+      }
+      pacing.recordRound(nowNanos);
+      roundChannels.forEach(this::sendUnsent);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void sendOverdueSegments(long nowNanos) {
+    oldestUnsentNanos = nowNanos;
+    for (int channel : new TreeSet<>(unsentByChannel.keySet())) {
+      long sinceNanos = requireNonNull(unsentByChannel.get(channel)).sinceNanos();
+      if (nowNanos - sinceNanos >= MAX_DELAY_NANOS) {
+        sendUnsent(channel);
+      } else if (sinceNanos - oldestUnsentNanos < 0) {
+        oldestUnsentNanos = sinceNanos;
+      }
+    }
+  }
+
+  /** Sends all unsent counters and changes. */
+  void sendUnsentSegments() {
+    new TreeSet<>(unsentByChannel.keySet()).forEach(this::sendUnsent);
   }
 
   private void sendUnsent(int channel) {
     UnsentSegments unsent = unsentByChannel.remove(channel);
     if (unsent != null) {
+      channelsWithChanges.remove(channel);
       segmentSender.accept(requireNonNull(unsent.filter().takeSegment()));
     }
   }
@@ -188,6 +288,8 @@ final class FilteredSender {
         local.subsets().indexes.readBlock(local.log().getStore(), entry, position);
     Change unscoped = block.index().findUnscopedChange();
     if (unscoped == null) {
+      readChangeCount += block.index().getChangeCount();
+      heldChangeCount += block.index().countChanges(subscription);
       return block;
     }
     unscopedChanges.put(entry.segment().getChannel(), unscoped);

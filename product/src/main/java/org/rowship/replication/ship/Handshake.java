@@ -1,14 +1,25 @@
 package org.rowship.replication.ship;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.shipping.HelloExchange;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Exchanges the hellos on one link, and checks the peer's identity and history. */
 final class Handshake {
+  private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
+
+  /** After a switch of the uplink, no changes flow during the handshake. */
+  private static final Duration SLOW_DURATION = Duration.ofSeconds(1);
+
+  private final long startNanos;
+  private final long ownHelloNanos;
   private final LocalOffice local;
   private final int peerId;
   private final Message.Hello ownHello;
@@ -19,6 +30,7 @@ final class Handshake {
       throws SQLException, InterruptedException, ExecutionException {
     this.local = local;
     this.peerId = peerId;
+    startNanos = local.ticker().read();
     local.historyCheck().captureEarlierOrigins();
     ownHello =
         new Message.Hello(
@@ -28,6 +40,7 @@ final class Handshake {
                 local.log().getStore().readChunkCounts(ChangeId.getOfficeId(local.origin())),
                 local.historyCheck().readHistory(peerId))
             .withSubscription(local.subsets().subscription);
+    ownHelloNanos = local.ticker().read() - startNanos;
     exchange =
         new HelloExchange(
             ownHello,
@@ -58,8 +71,22 @@ final class Handshake {
               + ", but the database belongs to office "
               + ChangeId.getOfficeId(hello.origin()));
     }
+    long checkStartNanos = local.ticker().read();
     local.subsets().checkPeer(peerId, hello, local.applied().hasRows());
     local.historyCheck().checkHello(peerId, hello, local.marks().get(peerId));
+    logIfSlow(checkStartNanos);
     return hello;
+  }
+
+  private void logIfSlow(long checkStartNanos) {
+    long endNanos = local.ticker().read();
+    if (ownHelloNanos + endNanos - checkStartNanos > SLOW_DURATION.toNanos()) {
+      LOG.info(
+          "The handshake with office {} took {} ms, of which {} ms for this office's hello and {} ms for checking the peer's",
+          peerId,
+          TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos),
+          TimeUnit.NANOSECONDS.toMillis(ownHelloNanos),
+          TimeUnit.NANOSECONDS.toMillis(endNanos - checkStartNanos));
+    }
   }
 }

@@ -2,6 +2,7 @@ package org.rowship.replication.ship;
 
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
@@ -24,6 +25,11 @@ public interface HistoryCheck {
    */
   void checkHello(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException;
+
+  /** Follows {@link #checkHello}. Returns null if the link passes no markers. */
+  default @Nullable MarkerExchange getMarkerExchange(int peerId) {
+    return null;
+  }
 
   /** Throws {@link LinkException} if another link's hello has outdated this link's. */
   void checkOpenLink(int peerId);

@@ -2,6 +2,7 @@ package org.rowship.replication.ship;
 
 import com.google.common.base.Ticker;
 import java.sql.SQLException;
+import org.rowship.core.delta.DeltaContext;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.snapshot.SnapshotReceiver;
 import org.rowship.replication.snapshot.SnapshotSender;
@@ -26,6 +27,8 @@ public record LocalOffice(
     SnapshotReceiver snapshotReceiver,
     HistoryCheck historyCheck,
     SubsetContext subsets,
+    DeltaContext deltas,
+    boolean forcesThinLinks,
     Ticker ticker) {
   /** Learns what a peer has logged, before anything is shipped to it. */
   @FunctionalInterface

@@ -22,6 +22,9 @@ final class Peer {
   volatile @Nullable String lastError;
   volatile Duration backlogAge = Duration.ZERO;
 
+  /** Whether the current link is thin, and the bottleneck of what this office sends. */
+  volatile boolean isSaturated;
+
   /** What the peer had logged when it first stated that it has rows and is caught up. */
   volatile @Nullable VersionVector firstVersionVector;
 
@@ -39,6 +42,9 @@ final class Peer {
 
   /** The large transaction that each channel is sending on the current link. */
   final Map<Integer, TransactionProgress> largeTransactions = new ConcurrentHashMap<>();
+
+  /** By channel, the aligned payload that a later link may resume. */
+  final Map<Integer, BlockSender.OpenTransfer> openTransfers = new ConcurrentHashMap<>();
 
   boolean canAddToLog() {
     PeerSession current = session;

@@ -17,10 +17,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.delta.DeltaReceiver;
+import org.rowship.core.delta.DeltaSender;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
+import org.rowship.core.token.TokenCodec;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.link.Link;
@@ -37,6 +40,8 @@ public final class PeerSession implements LinkListener {
 
   /** Receiving and sending take turns, or a backlog in one direction would starve the other. */
   private static final Duration TIME_SLICE = Duration.ofMillis(2);
+
+  private static final int CHANNEL_COUNT_PER_SLICE = 32;
 
   private static final int MAX_INBOX_BYTES = 48 << 20;
   private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
@@ -61,6 +66,7 @@ public final class PeerSession implements LinkListener {
   private final Acknowledger acknowledger;
   private final FrameWriter frames;
   private final FrameDecompressor decompressor = new FrameDecompressor();
+  private final DeltaReceiver<Frame> deltas;
   private final MarkTracker markTracker;
   private final Signal signal = new Signal();
   private final Queue<Frame> inbox = new ConcurrentLinkedQueue<>();
@@ -79,6 +85,7 @@ public final class PeerSession implements LinkListener {
   private @Nullable Handlers handlers;
   private @Nullable Shipper shipper;
   private @Nullable SnapshotProtocol snapshots;
+  private @Nullable MarkerExchange markers;
   private VersionVector peerLogged = VersionVector.EMPTY;
   private boolean peerHasRows;
   private boolean isPeerCaughtUp;
@@ -106,7 +113,9 @@ public final class PeerSession implements LinkListener {
     ticker = local.ticker();
     reportedAtNanos = ticker.read() - REPORT_INTERVAL.toNanos();
     acknowledger = new Acknowledger(this::sendFrame, ticker);
-    frames = new FrameWriter(this::sendFrame, acknowledger, ticker);
+    frames =
+        new FrameWriter(this::sendFrame, acknowledger, new DeltaSender(local.deltas()), ticker);
+    deltas = new DeltaReceiver<>(local.deltas(), frames::write, signal::notifyWaiter);
     markTracker = new MarkTracker(local, link.getPeerId(), peer);
   }
 
@@ -125,7 +134,11 @@ public final class PeerSession implements LinkListener {
       throw new LinkException(
           "the peer has sent more than " + MAX_INBOX_BYTES + " unacknowledged bytes");
     }
-    (hasReceivedFrame && MessageCodec.isAcknowledgement(frame) ? acknowledgements : inbox)
+    boolean isAcknowledgement = MessageCodec.isAcknowledgement(frame);
+    if (!isAcknowledgement) {
+      acknowledger.recordArrival(frame);
+    }
+    (hasReceivedFrame && isAcknowledgement ? acknowledgements : inbox)
         .add(new Frame(frame, ticker.read()));
     hasReceivedFrame = true;
     signal.notifyWaiter();
@@ -146,6 +159,7 @@ public final class PeerSession implements LinkListener {
     runInSession(
         () -> {
           freeRoutedBytes.release(byteCount);
+          expediteTokenTransfer(message);
           if (frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
             frames.write(message);
           }
@@ -162,13 +176,18 @@ public final class PeerSession implements LinkListener {
       requestLogBarrier().get();
       sendHello();
       while (!isClosed) {
-        signal.await(exchangeMessages() ? Duration.ZERO : REPORT_INTERVAL);
+        signal.await(exchangeMessages() ? Duration.ZERO : getIdleTimeout());
       }
     } catch (LinkException | MalformedDataException e) {
       link.close(String.valueOf(e.getMessage()));
     } finally {
       close();
     }
+  }
+
+  private Duration getIdleTimeout() {
+    long delayNanos = shipper == null ? Long.MAX_VALUE : shipper.getRoundDelayNanos();
+    return Duration.ofNanos(Math.min(delayNanos, REPORT_INTERVAL.toNanos()));
   }
 
   /** Completes once the log has what earlier links delivered, which must precede the hello. */
@@ -197,33 +216,37 @@ public final class PeerSession implements LinkListener {
   public boolean exchangeMessages() throws SQLException, InterruptedException, ExecutionException {
     Handlers current = Objects.requireNonNull(handlers);
     local.historyCheck().checkOpenLink(link.getPeerId());
-    long sliceEndNanos = ticker.read() + TIME_SLICE.toNanos();
-    while (!inbox.isEmpty() && ticker.read() - sliceEndNanos < 0) {
-      handleFrame(inbox.remove(), current.handshake(), current.receiver());
-    }
+    boolean hasMoreWork = receiveFrames(current.handshake(), current.receiver());
     while (shipper != null && !acknowledgements.isEmpty()) {
-      handleFrame(acknowledgements.remove(), current.handshake(), current.receiver());
+      receiveFrame(acknowledgements.remove(), current.handshake(), current.receiver());
     }
-    boolean hasMoreWork = !inbox.isEmpty();
     // An action can write a message, which the peer refuses during the handshake.
     while (shipper != null && !actions.isEmpty()) {
       actions.remove().run();
     }
-    if (shipper != null) {
-      Objects.requireNonNull(snapshots).reviseDecision();
-      sendDueReport(current.reporter());
+    if (shipper != null && markers != null) {
+      markers.advance();
+      // The window can be full of frames that the peer defers until it gets a confirmation.
+      writeMarkers(shipper, /* ignoresWindow= */ markers.isSynchronized());
+    }
+    if (shipper != null && (markers == null || markers.isSynchronized())) {
+      Objects.requireNonNull(snapshots).reviseDecision(markers);
+      sendDueReport(current.reporter(), shipper);
       hasMoreWork |=
           shipper.shipSegments(
-              peerHasRows, isChild.getAsBoolean(), ticker.read() + TIME_SLICE.toNanos());
+              peerHasRows, isChild.getAsBoolean(), ticker.read() + getSliceNanos());
       markTracker.advanceMark(shipper, frames.getWindow());
     }
     frames.flush();
+    peer.isSaturated = frames.isSaturated();
     acknowledger.sendOverdue();
+    deltas.evictAppliedRows();
     return hasMoreWork;
   }
 
   public void close() {
     try (frames;
+        deltas;
         decompressor) {
       if (handlers != null) {
         handlers.receiver().close();
@@ -237,9 +260,55 @@ public final class PeerSession implements LinkListener {
     }
   }
 
-  private void handleFrame(Frame frame, Handshake handshake, Receiver receiver)
+  /** Each send slice starts with a scan of all channels, which must stay a small part of it. */
+  private long getSliceNanos() {
+    return TIME_SLICE.toNanos()
+        * Math.max(1, local.log().getChannelEnds().size() / CHANNEL_COUNT_PER_SLICE);
+  }
+
+  /** Returns whether the time slice has ended before the work. */
+  private boolean receiveFrames(Handshake handshake, Receiver receiver)
+      throws SQLException, InterruptedException, ExecutionException {
+    long sliceEndNanos = ticker.read() + getSliceNanos();
+    while (true) {
+      DeltaReceiver.ExpandedFrame<Frame> expanded = deltas.pollFrame();
+      if (expanded != null) {
+        handleFrame(expanded.tag(), expanded.messages(), handshake, receiver);
+      } else if (inbox.isEmpty()) {
+        return false;
+      } else {
+        receiveFrame(inbox.remove(), handshake, receiver);
+        continue;
+      }
+      if (ticker.read() - sliceEndNanos >= 0) {
+        return hasUnhandledFrames();
+      }
+    }
+  }
+
+  /** Returns whether a frame has arrived that is not yet on its way to the log. */
+  public boolean hasUnhandledFrames() {
+    return !inbox.isEmpty() || deltas.hasFrames();
+  }
+
+  /**
+   * Acknowledgements and requests for rows pass the frames that wait for rows, or two ends that
+   * both wait would deadlock.
+   */
+  private void receiveFrame(Frame frame, Handshake handshake, Receiver receiver)
       throws SQLException, InterruptedException, ExecutionException {
     List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame.bytes()));
+    if (messages.get(0) instanceof Message.Acknowledgement) {
+      handleFrame(frame, messages, handshake, receiver);
+      return;
+    }
+    messages.forEach(frames::handleDeltaMessage);
+    deltas.addFrame(messages, frame);
+  }
+
+  private void handleFrame(
+      Frame frame, List<Message> messages, Handshake handshake, Receiver receiver)
+      throws SQLException, InterruptedException, ExecutionException {
     int byteCount = frame.bytes().length;
     long arrivedAtNanos = frame.arrivedAtNanos();
     peer.lastContact = Instant.now();
@@ -261,7 +330,7 @@ public final class PeerSession implements LinkListener {
     long frameCount = ++receivedFrameCount;
 
     receiver
-        .appendFrame(messages)
+        .appendFrame(messages, markers)
         .thenRun(
             () -> {
               inboxBytes.addAndGet(-byteCount);
@@ -271,6 +340,7 @@ public final class PeerSession implements LinkListener {
 
   private Shipper startShipper(Message.Hello hello) throws SQLException {
     local.helloListener().recordHello(link.getPeerId(), hello.logged());
+    frames.recordHello(hello, local.forcesThinLinks());
     Mark resumePoint = markTracker.resumeMark(hello);
     Shipper started = new Shipper(local, frames, peer, resumePoint, hello, sentCounters);
     snapshots = new SnapshotProtocol(local, hello, peer, started, frames, this::runInSession);
@@ -278,19 +348,28 @@ public final class PeerSession implements LinkListener {
     peerLogged = hello.logged();
     peer.logged = peerLogged;
     peerHasRows = hello.hasRows();
+    markers =
+        hello.history().passesMarkers()
+            ? local.historyCheck().getMarkerExchange(link.getPeerId())
+            : null;
+    frames.setRowDataPrefix(() -> writeMarkers(started, /* ignoresWindow= */ true));
     return started;
   }
 
+  private void writeMarkers(Shipper shipper, boolean ignoresWindow) {
+    for (Message.Markers message;
+        markers != null
+            && (ignoresWindow || frames.hasRoom(MAX_ROUTED_EXTRA_BYTES))
+            && (message = markers.pollMessage(() -> shipper.getMark().versionVector())) != null; ) {
+      frames.flush();
+      frames.write(message);
+    }
+  }
+
   private void handleMessage(Message message, long arrivedAtNanos, Shipper shipper)
-      throws SQLException {
+      throws SQLException, InterruptedException, ExecutionException {
     if (message instanceof Message.Acknowledgement acknowledgement) {
-      long nowNanos = ticker.read();
-      frames
-          .getWindow()
-          .recordAcknowledgement(
-              acknowledgement.frameCount(),
-              acknowledgement.handlingMicros() * 1000L + nowNanos - arrivedAtNanos,
-              nowNanos);
+      frames.recordAcknowledgement(acknowledgement, arrivedAtNanos);
     } else if (message instanceof Message.SegmentData data) {
       if (data.segment().origin() == local.origin()) {
         checkOwnCounters(data.segment().counters(), shipper);
@@ -304,10 +383,22 @@ public final class PeerSession implements LinkListener {
         checkOwnCounters(offer.withheld().getCounters(local.origin()), shipper);
       }
       Objects.requireNonNull(snapshots).handleMessage(snapshotMessage, peerHasRows);
+    } else if (message instanceof Message.Markers received && markers != null) {
+      markers.receiveMessage(received);
     } else if (message instanceof Message.Routed routed) {
+      expediteTokenTransfer(routed);
       router.accept(routed);
+    } else if (message instanceof Message.DeltaBatch || message instanceof Message.PayloadBlock) {
+      throw new LinkException("a batch of segments shares a frame with an acknowledgement");
     } else if (message instanceof Message.HandshakeMessage) {
       throw new LinkException("expected exactly one hello, as the first message");
+    }
+  }
+
+  /** A token's release and grant are changes, which take the path of its control messages. */
+  private void expediteTokenTransfer(Message.Routed message) {
+    if (message.topic().equals(TokenCodec.TOPIC)) {
+      local.writer().expediteCommits();
     }
   }
 
@@ -347,7 +438,7 @@ public final class PeerSession implements LinkListener {
     isPeerCaughtUp = isStated;
   }
 
-  private void sendDueReport(ProgressReporter reporter) {
+  private void sendDueReport(ProgressReporter reporter, Shipper shipper) {
     // On a slow link, there is one report for each round trip. A round trip that has spanned an
     // outage counts only until the next acknowledgement.
     long intervalNanos =
@@ -358,11 +449,17 @@ public final class PeerSession implements LinkListener {
     }
     reportedAtNanos = ticker.read();
     Message.Progress progress =
-        reporter.createReport(isChild.getAsBoolean(), isCaughtUp.getAsBoolean());
+        shipper.allowsReport()
+            ? reporter.createReport(isChild.getAsBoolean(), isCaughtUp.getAsBoolean())
+            : null;
     if (progress != null) {
-      frames.write(progress);
+      shipper.sendReport(progress);
     }
     Objects.requireNonNull(snapshots).sendOffer(peerHasRows);
+  }
+
+  void closeLink(String reason) {
+    link.close(reason);
   }
 
   private void sendFrame(byte[] frame) {

@@ -16,6 +16,7 @@ import org.rowship.storage.log.TransactionProgress;
  * @param backlogBytes their stored size
  * @param oldestUnshippedAt when the oldest of them entered this office's log
  * @param sentRows changes sent since the agent connected to its database
+ * @param saturated whether those changes wait because the link is slow and full of others
  * @param snapshotTransfer the snapshot transfer from this peer, if one is running
  * @param largeTransactions those that are being sent to the peer
  */
@@ -31,5 +32,6 @@ public record PeerStatus(
     long sentBytes,
     long receivedRows,
     long receivedBytes,
+    boolean saturated,
     @JsonProperty("state_transfer") @Nullable TransferProgress snapshotTransfer,
     List<TransactionProgress> largeTransactions) {}

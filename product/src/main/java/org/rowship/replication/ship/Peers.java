@@ -146,6 +146,14 @@ public final class Peers implements LinkAcceptor {
         || (logged != null && !logged.containsAll(peer.sentSnapshot));
   }
 
+  /** Does nothing if there is no link to {@code peerId}. The child dials again. */
+  public void closeLink(int peerId, String reason) {
+    PeerSession session = getPeer(peerId).session;
+    if (session != null) {
+      session.closeLink(reason);
+    }
+  }
+
   public List<Integer> getConnectedIds() {
     return peers.keySet().stream().filter(peerId -> getPeer(peerId).isConnected()).toList();
   }
@@ -179,6 +187,10 @@ public final class Peers implements LinkAcceptor {
               peer.sentBytes.sum(),
               peer.receivedRows.sum(),
               peer.receivedBytes.sum(),
+              peer.isConnected()
+                  && peer.isSaturated
+                  && peer.largeTransactions.isEmpty()
+                  && !hasSnapshotTransfer(peerId),
               local.snapshotReceiver().getProgress(peerId),
               peer.isConnected() ? List.copyOf(peer.largeTransactions.values()) : List.of()));
     }
@@ -190,7 +202,14 @@ public final class Peers implements LinkAcceptor {
     for (int peerId : route.get().getNeighborIds()) {
       Mark mark = getAcknowledged(peerId);
       int[] channels =
-          local.log().getChannelEnds().keySet().stream().mapToInt(Integer::intValue).toArray();
+          local.log().getChannelEnds().entrySet().stream()
+              .filter(end -> end.getValue().position() > mark.getPosition(end.getKey()).position())
+              .mapToInt(Map.Entry::getKey)
+              .toArray();
+      if (channels.length == 0) {
+        getPeer(peerId).backlogAge = Duration.ZERO;
+        continue;
+      }
       long[] positions =
           Arrays.stream(channels)
               .mapToLong(channel -> mark.getPosition(channel).position())

@@ -5,10 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.version.VersionVector;
 
 /** Appends the row data of one link's frames to the log. */
 final class Receiver {
@@ -29,7 +31,7 @@ final class Receiver {
   }
 
   /** Queues the row data among {@code messages}, or none of it if any is out of order. */
-  CompletableFuture<Void> appendFrame(List<Message> messages) {
+  CompletableFuture<Void> appendFrame(List<Message> messages, @Nullable MarkerExchange markers) {
     List<Message.Chunk> chunks = new ArrayList<>();
     List<Segment> segments = new ArrayList<>();
     for (Message message : messages) {
@@ -51,8 +53,13 @@ final class Receiver {
         arrivingSnapshot = growth.header().withSharedFields(startedSnapshot);
       }
     }
-    CompletableFuture<Void> logged = local.writer().append(peerId, chunks, segments);
     SnapshotHeader header = arrivingSnapshot;
+    Supplier<CompletableFuture<Void>> append =
+        () -> local.writer().append(peerId, chunks, segments);
+    CompletableFuture<Void> logged =
+        markers == null
+            ? append.get()
+            : markers.admitFrame(() -> collectChanges(segments, header), append);
     if (header == null) {
       return logged;
     }
@@ -67,6 +74,13 @@ final class Receiver {
             local.snapshotReceiver().recordChunks(peerId, header, chunkCount);
           }
         });
+  }
+
+  private static VersionVector collectChanges(
+      List<Segment> segments, @Nullable SnapshotHeader header) {
+    return segments.stream()
+        .map(Segment::getVersionVector)
+        .reduce(header == null ? VersionVector.EMPTY : header.covered(), VersionVector::union);
   }
 
   void close() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,14 @@ import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.PeerVersionVector;
+import org.rowship.core.subset.PartialLinkPacing;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.log.SharedEntries;
 import org.rowship.storage.log.TransactionProgress;
 
 /**
@@ -30,30 +33,42 @@ import org.rowship.storage.log.TransactionProgress;
  * exceed the window a little. Channels with a backlog and a snapshot transfer take turns within it.
  */
 final class Shipper {
-  private static final int LIVE_CHANNEL_BYTES = 16 << 10;
+  private static final long LIVE_CHANNEL_BYTES = 16 << 10;
   private static final int LIVE_EXTRA_WINDOW_BYTES = 128 << 10;
   private static final int MIN_CONCATENATED_COUNT = 4;
 
   /** A larger segment compresses nearly as well alone. */
   private static final int MAX_CONCATENATED_IMAGE_BYTES = 16 << 10;
 
-  /** The channel ID under which a snapshot transfer takes its turn. */
-  private static final int SNAPSHOT_TURN = 0;
+  /** A batch of deltas typically takes a third of the link bytes of its compressed rows. */
+  private static final int DELTA_SIZE_RATIO = 3;
+
+  /** A partial link's turn ends after about one block. */
+  private static final int FILTERED_TURN_ROW_COUNT = 1024;
 
   private final long origin;
   private final long peerOrigin;
   private final SentCounters sentCounters;
   private final SegmentLog log;
+  private final SubsetContext subsets;
   private final Ticker ticker;
   private final FrameWriter frames;
   private final Peer peer;
   private final PeerVersionVector peerVersionVector;
   private final Mark resumePoint;
+  private final BacklogTurns turns = new BacklogTurns();
   private final Map<Long, Integer> sentChunkCounts;
   private final TreeMap<Integer, ChannelCursor> cursors = new TreeMap<>();
 
+  private final BlockSender blockSender;
+
   /** Set if the peer is a partial office. */
   private final @Nullable FilteredSender filteredSender;
+
+  /** Limits the link only if either end is a partial office. */
+  private final PartialLinkPacing pacing;
+
+  private long roundDelayNanos = Long.MAX_VALUE;
 
   /** A partial office replays only its own channel, because it has the others filtered. */
   private final boolean isPartial;
@@ -79,7 +94,6 @@ final class Shipper {
   private boolean isObserved = true;
 
   private boolean hasSentSnapshot;
-  private int lastTurn;
   private long deadlineNanos;
 
   /**
@@ -101,18 +115,21 @@ final class Shipper {
     peerOrigin = hello.origin();
     this.sentCounters = sentCounters;
     log = local.log();
+    subsets = local.subsets();
     ticker = local.ticker();
     this.frames = frames;
     this.peer = peer;
     this.resumePoint = resumePoint;
     peerVersionVector = new PeerVersionVector(resumePoint.versionVector());
     sentChunkCounts = new HashMap<>(hello.chunkCounts());
+    blockSender = new BlockSender(local, frames, peer, peerOrigin, sentChunkCounts);
     peer.largeTransactions.clear();
     peer.sentSnapshot = VersionVector.EMPTY;
     isPartial = local.subsets().subscription.isPartial();
+    pacing = new PartialLinkPacing(ticker.read());
     filteredSender =
         hello.subscription().isPartial()
-            ? new FilteredSender(local, hello, frames, peer, this::sendSegment)
+            ? new FilteredSender(local, hello, frames, pacing, peer, this::sendSegment)
             : null;
   }
 
@@ -122,7 +139,9 @@ final class Shipper {
 
   void recordStated(VersionVector logged) {
     peerVersionVector.add(logged);
-    checkedLogStart = null;
+    if (!pausedChannels.isEmpty()) {
+      checkedLogStart = null;
+    }
   }
 
   void setObserved(boolean isObserved) {
@@ -136,7 +155,9 @@ final class Shipper {
 
   /** Returns what the peer lacks and can get from this office only by a snapshot transfer. */
   VersionVector getWithheld() {
-    return log.getLogStart().union(withheld).subtract(peerVersionVector.toVersionVector());
+    return getPausedChannels().isEmpty()
+        ? VersionVector.EMPTY
+        : log.getLogStart().union(withheld).subtract(peerVersionVector.toVersionVector());
   }
 
   /**
@@ -149,6 +170,11 @@ final class Shipper {
         : counters
             .subtract(peerVersionVector.toVersionVector().getCounters(origin))
             .subtract(sentCounters.getCounters());
+  }
+
+  /** Returns the share of the changes that the peer holds, unless no change has shown it yet. */
+  OptionalDouble getHeldShare() {
+    return filteredSender == null ? OptionalDouble.of(1) : filteredSender.getHeldShare();
   }
 
   boolean hasSentSnapshot() {
@@ -188,22 +214,18 @@ final class Shipper {
    * @return whether it stopped because {@code deadlineNanos} passed
    */
   @SuppressWarnings("ReferenceEquality") // The channel ends are replaced at each commit.
-  boolean shipSegments(boolean replays, boolean isChild, long deadlineNanos) throws SQLException {
+  boolean shipSegments(boolean replays, boolean isChild, long deadlineNanos)
+      throws SQLException, InterruptedException {
     this.deadlineNanos = deadlineNanos;
     isLate = false;
     hasWaitingSegment = false;
     List<ChannelCursor> backlogs = new ArrayList<>();
     Map<Integer, ChannelPosition> channelEnds = isChild ? log.getRoundEnds() : log.getChannelEnds();
     if (replays && channelEnds != shippedEnds) {
-      channelEnds
-          .keySet()
-          .forEach(
-              channel ->
-                  cursors.computeIfAbsent(
-                      channel, id -> new ChannelCursor(log, id, resumePoint.getPosition(id))));
+      addCursors(channelEnds.keySet());
       for (ChannelCursor cursor : cursors.values()) {
-        while (peekUnsent(cursor) != null) {
-          if (!isLive(cursor) || !frames.hasRoom(LIVE_EXTRA_WINDOW_BYTES)) {
+        while (hasUnsent(cursor)) {
+          if (isStoredBacklog(cursor) || !mayExceedWindow(cursor)) {
             backlogs.add(cursor);
             break;
           }
@@ -216,21 +238,86 @@ final class Shipper {
     }
     sendFilteredSegments();
     frames.flush();
-    while (frames.getWindow().hasRoomForBacklog() && (snapshot != null || !backlogs.isEmpty())) {
-      takeTurn(backlogs);
-      if (checkDeadline()) {
-        break;
+    if (canTakeTurn(backlogs)) {
+      do {
+        takeTurn(backlogs);
+      } while (!checkDeadline() && canTakeTurn(backlogs));
+      sendFilteredSegments();
+      frames.flush();
+    }
+    if (isLate) {
+      frames.getWindow().recordLateSender();
+    }
+    return isLate;
+  }
+
+  /** A channel never leaves the log's ends. */
+  private void addCursors(Set<Integer> channels) {
+    if (channels.size() > cursors.size()) {
+      ChannelCursor.Source source = filteredSender == null ? log : log.getSharedEntries();
+      for (int channel : channels) {
+        cursors.computeIfAbsent(
+            channel, id -> new ChannelCursor(source, id, resumePoint.getPosition(id)));
       }
     }
-    sendFilteredSegments();
-    frames.flush();
-    return isLate;
+  }
+
+  private boolean hasUnsent(ChannelCursor cursor) throws SQLException {
+    if (cursor.isAtEnd()) {
+      return false;
+    } else if (isStoredBacklog(cursor)) {
+      return !isPaused(cursor.getChannel()) && !checkWaiting(cursor.getChannel());
+    }
+    return peekUnsent(cursor) != null;
+  }
+
+  /** A partial link reads stored entries only in their turn, together with the other links. */
+  private boolean isStoredBacklog(ChannelCursor cursor) {
+    return filteredSender != null && cursor.peekCached() == null;
+  }
+
+  private boolean canTakeTurn(List<ChannelCursor> backlogs) {
+    return hasRoomForTurn(backlogs) && (snapshot != null || !backlogs.isEmpty());
+  }
+
+  private boolean hasRoomBeyondPeerQueue(int extraBytes) {
+    return frames.getWindow().hasRoom(frames.getWindow().getPeerQueueBytes() + extraBytes);
+  }
+
+  /** At a slow peer, live changes alone can fill the window, which a late channel must pass. */
+  private boolean hasRoomForTurn(List<ChannelCursor> backlogs) {
+    return frames.getWindow().hasRoomForBacklog()
+        || (frames.getWindow().getPeerQueueBytes() > 0
+            && hasRoomBeyondPeerQueue(0)
+            && backlogs.stream().anyMatch(BacklogTurns::isShort));
   }
 
   private void sendFilteredSegments() {
     if (filteredSender != null) {
-      filteredSender.sendDueSegments(Shipper::isLive);
+      roundDelayNanos = filteredSender.sendDueSegments(Shipper::isLive);
     }
+  }
+
+  /**
+   * Returns how long the link may idle before {@link #shipSegments} has filtered changes to send.
+   */
+  long getRoundDelayNanos() {
+    return roundDelayNanos;
+  }
+
+  boolean allowsReport() {
+    return (!isPartial && filteredSender == null) || pacing.allowsReport(ticker.read());
+  }
+
+  /**
+   * A partial child confirms its edits only once it has all counters that {@code progress} states.
+   */
+  void sendReport(Message.Progress progress) {
+    pacing.recordReport(ticker.read());
+    if (filteredSender != null) {
+      filteredSender.sendUnsentSegments();
+    }
+    frames.write(progress);
   }
 
   /** Returns whether the deadline has passed, in which case the caller must stop. */
@@ -239,13 +326,19 @@ final class Shipper {
     return isLate;
   }
 
-  private void takeTurn(List<ChannelCursor> backlogs) throws SQLException {
+  private void takeTurn(List<ChannelCursor> backlogs) throws SQLException, InterruptedException {
+    // The turns of partial links do not depend on the bytes that each sends, or they would diverge.
     ChannelCursor next =
-        backlogs.stream().filter(cursor -> cursor.getChannel() > lastTurn).findFirst().orElse(null);
-    lastTurn = next == null ? SNAPSHOT_TURN : next.getChannel();
+        turns.chooseNext(
+            backlogs,
+            frames.getWindow().getSentBytes(),
+            frames.isThinLink() && filteredSender == null);
     if (next != null) {
-      sendNext(next);
-      if (peekUnsent(next) == null) {
+      boolean hasEntry =
+          filteredSender == null
+              ? sendNext(next)
+              : takeFilteredTurn(next, backlogs, filteredSender);
+      if (!hasEntry || !hasUnsent(next)) {
         backlogs.remove(next);
       }
     } else if (snapshot != null && !sendNextChunk(snapshot.chunkedPayload())) {
@@ -256,9 +349,51 @@ final class Shipper {
     }
   }
 
+  /**
+   * Filters the entries of one query, so that the shared caches need not hold a query's entries for
+   * each channel. Returns false if {@code cursor} had nothing to send.
+   */
+  private boolean takeFilteredTurn(
+      ChannelCursor cursor, List<ChannelCursor> backlogs, FilteredSender sender)
+      throws SQLException, InterruptedException {
+    long backlogBytes =
+        sender.isNextCached(cursor)
+            ? 0
+            : backlogs.stream().mapToLong(ChannelCursor::getPendingBytes).sum();
+    if (backlogBytes > BacklogTurns.MAX_SHORT_BACKLOG_BYTES
+        && subsets.backlogGate.enter(backlogBytes, () -> sender.isNextCached(cursor))) {
+      try {
+        if (peekUnsent(cursor) == null) {
+          return false;
+        }
+        sender.loadNextBlock(cursor);
+      } finally {
+        subsets.backlogGate.leave();
+      }
+    }
+    long endRowTotal = cursor.getPosition().rowTotal() + FILTERED_TURN_ROW_COUNT;
+    for (int count = 0; count < SharedEntries.MAX_READ_COUNT; count++) {
+      ChannelPosition start = cursor.getPosition();
+      if (!sendNext(cursor)) {
+        return false;
+      } else if (cursor.getPosition().equals(start)
+          || cursor.getPosition().rowTotal() >= endRowTotal
+          || !hasRoomForTurn(backlogs)
+          || !sender.isNextCached(cursor)) {
+        break;
+      }
+    }
+    return true;
+  }
+
+  private boolean mayExceedWindow(ChannelCursor cursor) {
+    return cursor.getPendingBytes()
+            <= LIVE_CHANNEL_BYTES * (frames.isThinLink() ? DELTA_SIZE_RATIO : 1)
+        && hasRoomBeyondPeerQueue(LIVE_EXTRA_WINDOW_BYTES);
+  }
+
   private static boolean isLive(ChannelCursor cursor) {
-    return cursor.getChannelEnd().byteTotal() - cursor.getPosition().byteTotal()
-        <= LIVE_CHANNEL_BYTES;
+    return cursor.getPendingBytes() <= LIVE_CHANNEL_BYTES;
   }
 
   /**
@@ -273,9 +408,7 @@ final class Shipper {
         // A moved office can deliver the peer's changes before the peer itself has stated them.
         peerVersionVector.add(entry.segment());
       } else if (!peerVersionVector.covers(entry.segment())) {
-        boolean isWaiting = isWaiting(cursor.getChannel());
-        hasWaitingSegment |= isWaiting;
-        return isWaiting ? null : entry.segment();
+        return checkWaiting(cursor.getChannel()) ? null : entry.segment();
       }
       cursor.advance();
       peer.largeTransactions.remove(cursor.getChannel());
@@ -286,33 +419,54 @@ final class Shipper {
     return null;
   }
 
-  private boolean isWaiting(int channel) {
-    return isPartial
-        ? channel != ChangeId.getOfficeId(origin)
-        : filteredSender != null && filteredSender.isWaiting(channel);
+  /** Returns whether the segments of {@code channel} may not be sent yet, and records that. */
+  private boolean checkWaiting(int channel) {
+    boolean isWaiting =
+        isPartial
+            ? channel != ChangeId.getOfficeId(origin)
+            : filteredSender != null && filteredSender.isWaiting(channel);
+    hasWaitingSegment |= isWaiting;
+    return isWaiting;
   }
 
-  @SuppressWarnings("ReferenceEquality") // The log start is replaced whenever it grows.
   private boolean isPaused(int channel) {
+    return getPausedChannels().contains(channel);
+  }
+
+  /** The peer's version vector only grows, so it can end a pause but not start one. */
+  @SuppressWarnings("ReferenceEquality") // The log start is replaced whenever it grows.
+  private Set<Integer> getPausedChannels() {
     VersionVector logStart = log.getLogStart();
     if (logStart != checkedLogStart) {
       pausedChannels = peerVersionVector.getChannelsBelowLogStart(logStart.union(withheld));
       peer.largeTransactions.keySet().removeAll(pausedChannels);
       checkedLogStart = logStart;
     }
-    return pausedChannels.contains(channel);
+    return pausedChannels;
   }
 
-  private void sendNext(ChannelCursor cursor) throws SQLException {
-    Segment first = peekUnsent(cursor);
-    if (first == null) {
-      return;
+  /** Returns false if {@code cursor} had nothing to send. */
+  private boolean sendNext(ChannelCursor cursor) throws SQLException {
+    Segment next = peekUnsent(cursor);
+    if (next == null) {
+      return false;
     } else if (filteredSender != null) {
       filteredSender.sendNext(cursor, isObserved);
-      return;
+    } else {
+      sendUnfiltered(cursor, next);
     }
+    return true;
+  }
+
+  private void sendUnfiltered(ChannelCursor cursor, Segment next) throws SQLException {
+    Segment first = next;
     ChunkedPayload payload = first.chunkedPayload();
-    if (payload != null) {
+    if (payload != null && blockSender.isAligned(cursor.getChannel(), payload)) {
+      first = blockSender.sendNext(first);
+      if (first == null) {
+        return;
+      }
+    } else if (payload != null) {
       long sentRows =
           first.rowCount()
               * sentChunkCounts.getOrDefault(payload.id(), 0)
@@ -359,7 +513,10 @@ final class Shipper {
     long imageBytes = first.imageBytes();
 
     // On a slow link, live changes wait behind all that one turn sends.
-    long maxImageBytes = Math.min(BlockCodec.TARGET_BYTES, frames.getWindow().getLimitBytes());
+    long maxImageBytes =
+        Math.min(
+            BlockCodec.TARGET_BYTES,
+            frames.getWindow().getLimitBytes() * (frames.isThinLink() ? DELTA_SIZE_RATIO : 1));
 
     for (Segment next = peekUnsent(cursor); next != null; next = peekUnsent(cursor)) {
       imageBytes += next.imageBytes();

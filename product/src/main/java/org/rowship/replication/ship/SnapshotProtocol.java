@@ -1,6 +1,8 @@
 package org.rowship.replication.ship;
 
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.SnapshotHeader;
@@ -29,6 +31,8 @@ final class SnapshotProtocol {
   /** Set at a partial office. */
   private final @Nullable UpwardSnapshots upward;
 
+  private final Queue<SnapshotHeader> dueHeaders = new ArrayDeque<>();
+
   private Message.@Nullable SnapshotPreference peerPreference;
   private Message.@Nullable SnapshotPreference sentPreference;
 
@@ -53,15 +57,21 @@ final class SnapshotProtocol {
   }
 
   /** Runs before each round of shipping. */
-  void reviseDecision() throws SQLException {
+  void reviseDecision(@Nullable MarkerExchange markers) throws SQLException {
     SnapshotHeader dueHeader = upward == null ? null : upward.takeDueHeader();
     if (dueHeader != null) {
-      shipper.startSnapshot(dueHeader);
+      dueHeaders.add(dueHeader);
+    }
+    for (SnapshotHeader header; (header = dueHeaders.poll()) != null; ) {
+      if (markers != null) {
+        markers.markSnapshot(header.covered());
+      }
+      shipper.startSnapshot(header);
     }
     if (peerPreference != null) {
       local.snapshotReceiver().getTarget().recordPreference(peerId, peerPreference);
-      // The planner's estimates are those of all rows.
-      if (!subscription.isPartial()
+      // A partial office's own snapshot can wait for its surplus.
+      if (upward == null
           && !peerPreference.observesEachChange()
           && !peerPreference.blocksWriters()) {
         planner.reviseDecision(peerPreference.canExchange());
@@ -85,8 +95,7 @@ final class SnapshotProtocol {
           peerHasRows
               ? upward.selectOffer(withheld, shipper.getMark().versionVector())
               : VersionVector.EMPTY;
-    } else if (!subscription.isPartial()
-        && (!peerHello.hasRows() || (peerPreference != null && peerPreference.canExchange()))) {
+    } else if (!subscription.isPartial()) {
       withheld =
           withheld.union(
               local.snapshotSender().getRelayedChanges(peerId, shipper.getMark().versionVector()));
@@ -147,11 +156,11 @@ final class SnapshotProtocol {
       return;
     }
     planner.limitWithheld(header.covered());
-    shipper.startSnapshot(header);
+    dueHeaders.add(header);
   }
 
   /** Only a closed link makes the peer give up a snapshot. */
   private static void closeLink() {
-    throw new LinkException("the first copy that this office was relaying is interrupted");
+    throw new LinkException("the snapshot that this office was relaying is interrupted");
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import java.time.Duration;
 import java.util.function.Supplier;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.subset.Subscription;
@@ -8,10 +9,13 @@ import org.rowship.core.topology.Topology;
 
 /** What all links of one office need to know about partial offices. */
 public final class SubsetContext {
+  private static final Duration GATE_TIMEOUT = Duration.ofMillis(20);
+
   final Subscription subscription;
   final Supplier<Topology> topology;
   final Supplier<? extends TableScopes> scopes;
   final ScopeIndexCache indexes;
+  final BacklogGate backlogGate = new BacklogGate(GATE_TIMEOUT);
   final int chunkBytes;
 
   public final Surplus surplus = new Surplus();

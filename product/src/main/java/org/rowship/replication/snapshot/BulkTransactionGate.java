@@ -161,8 +161,7 @@ public final class BulkTransactionGate implements SegmentGate {
     return tableNames;
   }
 
-  private static List<Change> readBatch(ChunkReader chunks, ExchangeSource source)
-      throws SQLException {
+  private List<Change> readBatch(ChunkReader chunks, ExchangeSource source) throws SQLException {
     List<Change> batch = new ArrayList<>();
     while (Change.sumByteCounts(batch) < SnapshotReader.BATCH_BYTES && chunks.hasNextBlock()) {
       batch.addAll(chunks.readBlock());
@@ -177,6 +176,8 @@ public final class BulkTransactionGate implements SegmentGate {
                         || source.initial().contains(change.id()))) {
       throw new ExchangeRefusedException(
           "it is a migration or demoted, changes a row twice or is partly applied");
+    } else if (!context.catalogs().get().getWriterRule().findViolations(batch).isEmpty()) {
+      throw new ExchangeRefusedException("it violates a list of writers");
     }
     return batch;
   }

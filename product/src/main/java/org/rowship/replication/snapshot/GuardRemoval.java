@@ -13,6 +13,7 @@ import org.rowship.replication.exchange.SnapshotHorizon;
 import org.rowship.replication.exchange.StandbyGuard;
 import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.RewrittenRows;
 import org.rowship.storage.catalog.Table;
 
 /**
@@ -75,7 +76,13 @@ final class GuardRemoval {
         Sql.execute(connection, TableExchange.KEEP_CATALOG_VERSION + "; COMMIT");
       }
       for (String ddl : hasOldSnapshot ? List.<String>of() : checkRemovals) {
-        Sql.execute(connection, BEGIN + "; " + ddl + "; COMMIT");
+        Sql.execute(connection, BEGIN + "; " + ddl);
+        // A running dump would lack the definition of a dropped check, and fail to restore.
+        if (RewrittenRows.isDumpRunning(connection)) {
+          Sql.execute(connection, "ROLLBACK");
+          break;
+        }
+        Sql.execute(connection, "COMMIT");
       }
       return true;
     } catch (SQLException e) {

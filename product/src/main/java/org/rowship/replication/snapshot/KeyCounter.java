@@ -1,6 +1,7 @@
 package org.rowship.replication.snapshot;
 
 import com.google.common.primitives.Longs;
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -32,6 +33,12 @@ public final class KeyCounter {
 
   /** Exceeds what concurrent callers can draw between reading and setting the counter. */
   private static final long MARGIN = 10_000_000;
+
+  /**
+   * Bounds a random addition to {@link #MARGIN}. Without it, each restore of one backup would
+   * continue from the same counter if the highest key is an application's own.
+   */
+  private static final long MAX_RANDOM_MARGIN = 1L << 36;
 
   private final long origin;
   private VersionVector checked = VersionVector.EMPTY;
@@ -74,6 +81,7 @@ public final class KeyCounter {
       SequenceModes.raiseRanges(connection, rangeKeys);
     }
     if (maxKey > firstKey) {
+      long margin = MARGIN + new SecureRandom().nextLong(MAX_RANDOM_MARGIN);
       Sql.execute(
           connection,
           """
@@ -83,7 +91,7 @@ public final class KeyCounter {
             LOCK TABLE rowship.key_counter_lock IN SHARE UPDATE EXCLUSIVE MODE;
             PERFORM setval('rowship.key_counter', %d) WHERE nextval('rowship.key_counter') <= %d;
           END $$"""
-              .formatted(maxKey - firstKey + MARGIN, maxKey - firstKey));
+              .formatted(maxKey - firstKey + margin, maxKey - firstKey));
     }
   }
 

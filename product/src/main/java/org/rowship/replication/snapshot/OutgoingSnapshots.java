@@ -11,6 +11,8 @@ import org.rowship.platform.database.Sql;
 
 /** The table {@code rowship.outgoing_state}. */
 public record OutgoingSnapshots(Connection connection) implements SnapshotStore {
+  public static final int EXPORT_RETENTION_DAYS = 30;
+
   @Override
   public Map<Integer, SnapshotHeader> readHeaders() throws SQLException {
     Map<Integer, SnapshotHeader> headers = new HashMap<>();
@@ -36,6 +38,17 @@ public record OutgoingSnapshots(Connection connection) implements SnapshotStore 
   @Override
   public void deleteEntry(int officeId) throws SQLException {
     deleteWhere("peer_id = " + officeId);
+  }
+
+  /** Deletes the exported first copies that are older than {@link #EXPORT_RETENTION_DAYS}. */
+  public void deleteExpiredExports() throws SQLException {
+    for (int entryId :
+        Sql.queryInts(
+            connection,
+            "SELECT peer_id FROM rowship.outgoing_state JOIN rowship.part USING (parcel_id) WHERE peer_id < 0 AND part_index = 0 AND stored_at < now() - make_interval(days => ?)",
+            EXPORT_RETENTION_DAYS)) {
+      deleteEntry(entryId);
+    }
   }
 
   private void deleteWhere(String condition) throws SQLException {

@@ -2,15 +2,16 @@ package org.rowship.replication.snapshot;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.function.Consumer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.CatalogReader;
-import org.rowship.storage.log.ChunkWriter;
 import org.rowship.storage.log.LogWriter;
+import org.rowship.storage.store.StoredChanges;
 
 /** Builds snapshots of the replicated tables, and stores their chunks through {@code writer}. */
 public record PostgresSnapshotSource(SnapshotContext context, LogWriter writer)
@@ -25,11 +26,9 @@ public record PostgresSnapshotSource(SnapshotContext context, LogWriter writer)
       }
 
       @Override
-      public SnapshotHeader buildSnapshot(
-          VersionVector since, Subscription subscription, Consumer<SnapshotHeader> listener)
+      public List<SnapshotHeader> buildSnapshots(VersionVector since, List<Output> outputs)
           throws SQLException, InterruptedException {
-        return new SnapshotBuilder(context, connection, since, subscription)
-            .buildSnapshot(new ChunkWriter(writer, context.getOfficeId()), listener);
+        return new SnapshotBuilder(context, connection, since, outputs).buildSnapshots(writer);
       }
 
       @Override
@@ -51,8 +50,11 @@ public record PostgresSnapshotSource(SnapshotContext context, LogWriter writer)
         .pool()
         .call(
             connection ->
-                SnapshotEstimator.estimateSnapshotRowCount(
-                    connection, CatalogReader.readCatalog(connection), since, subscription));
+                SnapshotEstimator.estimateSnapshotRowCounts(
+                    connection,
+                    CatalogReader.readCatalog(connection),
+                    since,
+                    List.of(subscription))[0]);
   }
 
   @Override
@@ -67,6 +69,24 @@ public record PostgresSnapshotSource(SnapshotContext context, LogWriter writer)
                     row -> VersionVector.of(new ChangeId(row.getLong(1), row.getLong(2))),
                     officeId))
         .orElse(VersionVector.EMPTY);
+  }
+
+  @Override
+  public @Nullable SnapshotHeader readExport(int officeId) throws SQLException {
+    return context
+        .pool()
+        .call(connection -> new OutgoingSnapshots(connection).readHeaders())
+        .get(SnapshotStore.getExportId(officeId));
+  }
+
+  /** Each office that runs a migration adds a replicated row to {@code rowship.schema_version}. */
+  @Override
+  public boolean hasLaterMigration(VersionVector covered) throws SQLException {
+    String query =
+        "SELECT EXISTS (SELECT FROM rowship.migration WHERE applied_at IS NULL OR version > ALL (SELECT version FROM rowship.schema_version t WHERE NOT (%s)))"
+            .formatted(
+                StoredChanges.getUnknownCondition(covered, "t._origin", "t._origin_counter"));
+    return context.pool().call(connection -> Sql.queryBoolean(connection, query));
   }
 
   @Override

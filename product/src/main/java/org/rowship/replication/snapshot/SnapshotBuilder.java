@@ -10,9 +10,10 @@ import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -26,11 +27,13 @@ import org.rowship.platform.database.CopyReader;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.ScopeSql;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.ChunkWriter;
+import org.rowship.storage.log.LogWriter;
 import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.CopyCodec;
@@ -38,13 +41,17 @@ import org.rowship.storage.store.PageRanges;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.VisibleVersionVector;
 import org.rowship.storage.store.WinnerReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Writes one snapshot to a chunked payload: each row that has a loser or a missing base, each other
- * row or tombstone that the receiver does not know, and the superseded losers.
+ * Writes snapshots from one scan, each to a chunked payload: each row that has a loser or a missing
+ * base, each other row or tombstone that the receiver does not know, and the superseded losers.
  */
 final class SnapshotBuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotBuilder.class);
   private static final int FORKED_PAGE_SIZE = 500;
+  private static final int EXPIRY_POLL_MILLIS = 200;
 
   /** Each reader occupies a backend and a thread, and live traffic needs the remaining cores. */
   private static final int READER_COUNT =
@@ -53,12 +60,25 @@ final class SnapshotBuilder {
   /** A scan that sends few of its rows ends within seconds, and other neighbors may wait for it. */
   private static final int SPARSE_READER_COUNT = 2 * READER_COUNT;
 
+  /**
+   * A scoped table is read by one query if the snapshots have less than this share of all rows. The
+   * server can then use an index of the scope, which it cannot for a range of pages.
+   */
+  private static final double MAX_INDEXED_SHARE = 1.0 / 8;
+
+  /** For all snapshots together. */
+  private static final int MAX_QUEUED_CHUNK_COUNT = 32;
+
   private static final String FORKED_KEYS =
       "(SELECT key FROM rowship.conflict_entry WHERE table_id = %1$s AND is_head UNION SELECT key FROM rowship.missing_base WHERE table_id = %1$s)";
 
   private final SnapshotContext context;
   private final Connection connection;
   private final VersionVector since;
+  private final List<SnapshotSource.Output> requests;
+  private final List<Subscription> subscriptions;
+
+  /** Holds the keys of all snapshots. */
   private final Subscription subscription;
 
   /** The scans of large tables, and those tables. */
@@ -71,47 +91,70 @@ final class SnapshotBuilder {
       SnapshotContext context,
       Connection connection,
       VersionVector since,
-      Subscription subscription) {
-    this.subscription = subscription;
+      List<SnapshotSource.Output> requests) {
+    this.requests = requests;
+    subscriptions = requests.stream().map(SnapshotSource.Output::subscription).toList();
+    subscription = Subscription.union(subscriptions);
     this.context = context;
     this.connection = connection;
     this.since = since;
   }
 
-  SnapshotHeader buildSnapshot(ChunkWriter chunks, Consumer<SnapshotHeader> listener)
-      throws SQLException, InterruptedException {
+  List<SnapshotHeader> buildSnapshots(LogWriter writer) throws SQLException, InterruptedException {
+    if (requests.size() > 1) {
+      LOG.info("building {} snapshots from one scan", requests.size());
+    }
     lockTables();
     VersionVector covered =
         VisibleVersionVector.beginSnapshot(connection)
             .subtract(ComparisonRequests.readDoubtfulClaims(connection).intersect(since));
     Catalog catalog = CatalogReader.readCatalog(connection);
-    long estimate =
-        SnapshotEstimator.estimateSnapshotRowCount(connection, catalog, since, subscription);
-    SnapshotOutput output =
-        new SnapshotOutput(
-            chunks,
-            new SnapshotHeader(
-                since, covered, estimate, 0, chunks.getLoggedPrefix(), false, subscription),
-            catalog,
-            listener);
+    long[] estimates =
+        SnapshotEstimator.estimateSnapshotRowCounts(connection, catalog, since, subscriptions);
+    double share =
+        (double) Arrays.stream(estimates).sum()
+            / (double) Math.max(1, SnapshotEstimator.estimateTableRowCount(connection));
+    List<SnapshotOutput> outputs = new ArrayList<>();
+    for (SnapshotSource.Output request : requests) {
+      ChunkWriter chunks = new ChunkWriter(writer, context.getOfficeId());
+      outputs.add(
+          new SnapshotOutput(
+              chunks,
+              1 + MAX_QUEUED_CHUNK_COUNT / requests.size(),
+              new SnapshotHeader(
+                  since,
+                  covered,
+                  estimates[outputs.size()],
+                  0,
+                  chunks.getLoggedPrefix(),
+                  false,
+                  request.subscription()),
+              request.listener()));
+    }
     // The changes of one forked row can span blocks, so no other thread writes meanwhile.
-    SnapshotOutput.Buffer buffer = output.new Buffer();
+    SnapshotBuffer buffer = new SnapshotBuffer(outputs, catalog);
     for (Table table : catalog.getTables()) {
-      writeTable(table, output, buffer);
+      boolean mayUseIndex =
+          subscription.isPartial() && !table.scope().isShared() && share < MAX_INDEXED_SHARE;
+      writeTable(table, mayUseIndex, () -> new SnapshotBuffer(outputs, catalog), buffer);
     }
     writeQuery(
         SnapshotRole.SUPERSEDED_LOSER,
         "SELECT " + StoredChanges.ENTRY_RECORD + " FROM rowship.conflict_entry t WHERE NOT is_head",
         buffer);
     buffer.flush();
+    for (SnapshotOutput output : outputs) {
+      output.flush();
+    }
     if (!parallelScans.isEmpty()) {
-      runParallelScans(
-          estimate < SnapshotEstimator.estimateTableRowCount(connection) / 3
-              ? SPARSE_READER_COUNT
-              : READER_COUNT);
+      runParallelScans(share < 1.0 / 3 ? SPARSE_READER_COUNT : READER_COUNT);
     }
     connection.setAutoCommit(true);
-    return output.finish();
+    List<SnapshotHeader> headers = new ArrayList<>();
+    for (SnapshotOutput output : outputs) {
+      headers.add(output.finish());
+    }
+    return headers;
   }
 
   /**
@@ -121,7 +164,7 @@ final class SnapshotBuilder {
    */
   private void lockTables() throws SQLException, InterruptedException {
     connection.setAutoCommit(false);
-    Sql.execute(connection, "LOCK TABLE rowship.migration_column IN ACCESS SHARE MODE");
+    lockMigrations();
     List<String> names =
         Lists.newArrayList(
             "rowship.conflict_entry",
@@ -133,6 +176,18 @@ final class SnapshotBuilder {
       names.add(new TombstoneTable(table.schemaVersion()).getName());
     }
     Sql.execute(connection, "LOCK TABLE " + String.join(", ", names) + " IN ACCESS SHARE MODE");
+  }
+
+  /** A snapshot must not cover the late edits of an expired partition before they are saved. */
+  private void lockMigrations() throws SQLException, InterruptedException {
+    while (true) {
+      Sql.execute(connection, "LOCK TABLE rowship.migration_column IN ACCESS SHARE MODE");
+      if (!context.pool().call(MigrationProgress::hasDetachedPartition)) {
+        return;
+      }
+      connection.rollback();
+      Thread.sleep(EXPIRY_POLL_MILLIS);
+    }
   }
 
   /**
@@ -155,7 +210,11 @@ final class SnapshotBuilder {
     }
   }
 
-  private void writeTable(Table table, SnapshotOutput output, SnapshotOutput.Buffer buffer)
+  private void writeTable(
+      Table table,
+      boolean mayUseIndex,
+      Supplier<SnapshotBuffer> bufferFactory,
+      SnapshotBuffer buffer)
       throws SQLException, InterruptedException {
     SchemaVersion schemaVersion = table.schemaVersion();
     String forkedKeys = FORKED_KEYS.formatted(schemaVersion.tableId());
@@ -186,7 +245,8 @@ final class SnapshotBuilder {
               + isNotForked.formatted(tombstones.getCompactKey("t"));
 
       List<String> ranges =
-          PageRanges.splitTable(connection, leaf, hasLargeValues(leaf) ? 1 : SPARSE_READER_COUNT);
+          PageRanges.splitTable(
+              connection, leaf, mayUseIndex || hasLargeValues(leaf) ? 1 : SPARSE_READER_COUNT);
       if (ranges.size() == 1) {
         writeRows(connection, schemaVersion, query, buffer);
         continue;
@@ -195,7 +255,7 @@ final class SnapshotBuilder {
       for (String range : ranges) {
         parallelScans.add(
             reader ->
-                writeRows(reader, schemaVersion, query + " AND " + range, output.new Buffer()));
+                writeRows(reader, schemaVersion, query + " AND " + range, bufferFactory.get()));
       }
     }
     writeQuery(
@@ -221,7 +281,7 @@ final class SnapshotBuilder {
   }
 
   private static void writeRows(
-      Connection reader, SchemaVersion schemaVersion, String query, SnapshotOutput.Buffer buffer)
+      Connection reader, SchemaVersion schemaVersion, String query, SnapshotBuffer buffer)
       throws SQLException, InterruptedException {
     CopyReader rows = new CopyReader(reader, query);
     for (ByteBuffer row = rows.readRow(); row != null; row = rows.readRow()) {
@@ -232,7 +292,7 @@ final class SnapshotBuilder {
 
   /** Returns whether there were any. */
   private boolean writeForkedRows(
-      SchemaVersion schemaVersion, String forkedKeys, SnapshotOutput.Buffer buffer)
+      SchemaVersion schemaVersion, String forkedKeys, SnapshotBuffer buffer)
       throws SQLException, InterruptedException {
     Sql.execute(connection, "DECLARE forked CURSOR FOR SELECT key FROM " + forkedKeys + " f");
     for (boolean hasForks = false; ; hasForks = true) {
@@ -256,7 +316,7 @@ final class SnapshotBuilder {
   }
 
   private void writeForkedGroup(
-      SchemaVersion schemaVersion, WinnerReader.Group group, SnapshotOutput.Buffer buffer)
+      SchemaVersion schemaVersion, WinnerReader.Group group, SnapshotBuffer buffer)
       throws SQLException, InterruptedException {
     ConflictStore conflicts = new ConflictStore(connection);
     List<Change> keys = group.keys();
@@ -289,7 +349,7 @@ final class SnapshotBuilder {
     }
   }
 
-  private void writeQuery(SnapshotRole role, String query, SnapshotOutput.Buffer buffer)
+  private void writeQuery(SnapshotRole role, String query, SnapshotBuffer buffer)
       throws SQLException, InterruptedException {
     CopyReader reader = new CopyReader(connection, query);
     for (byte[] image = reader.read(); image != null; image = reader.read()) {

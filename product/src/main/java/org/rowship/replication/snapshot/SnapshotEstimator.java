@@ -1,7 +1,9 @@
 package org.rowship.replication.snapshot;
 
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -34,33 +36,42 @@ final class SnapshotEstimator {
   }
 
   /**
-   * Returns the number of rows and tombstones whose changes {@code since} lacks, from random pages.
+   * Returns for each subscription the number of rows and tombstones whose changes {@code since}
+   * lacks, from one sample of random pages.
    */
-  static long estimateSnapshotRowCount(
-      Connection connection, Catalog catalog, VersionVector since, Subscription subscription)
+  static long[] estimateSnapshotRowCounts(
+      Connection connection, Catalog catalog, VersionVector since, List<Subscription> subscriptions)
       throws SQLException {
-    long rowCount = 0;
+    long[] rowCounts = new long[subscriptions.size()];
     for (Table table : catalog.getTables()) {
-      rowCount +=
-          estimateRowCount(
-              connection,
-              table.name(),
-              StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
-                  + " AND "
-                  + ScopeSql.getRowCondition(table, subscription, "t"));
+      addRowCounts(
+          connection,
+          table.name(),
+          StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter"),
+          Lists.transform(
+              subscriptions, subscription -> ScopeSql.getRowCondition(table, subscription, "t")),
+          rowCounts);
       TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());
-      rowCount +=
-          estimateRowCount(
-              connection,
-              tombstones.getName(),
-              StoredChanges.getUnknownCondition(since, "t.origin", "t.counter")
-                  + " AND "
-                  + ScopeSql.getKeyCondition(table, subscription, tombstones.getKeyImage("t")));
+      addRowCounts(
+          connection,
+          tombstones.getName(),
+          StoredChanges.getUnknownCondition(since, "t.origin", "t.counter"),
+          Lists.transform(
+              subscriptions,
+              subscription ->
+                  ScopeSql.getKeyCondition(table, subscription, tombstones.getKeyImage("t"))),
+          rowCounts);
     }
-    return rowCount;
+    return rowCounts;
   }
 
-  private static long estimateRowCount(Connection connection, String tableName, String condition)
+  /** Adds to each of {@code rowCounts} the rows that satisfy {@code condition} and its filter. */
+  private static void addRowCounts(
+      Connection connection,
+      String tableName,
+      String condition,
+      List<String> filters,
+      long[] rowCounts)
       throws SQLException {
     long pageCount =
         Sql.queryLong(
@@ -68,13 +79,21 @@ final class SnapshotEstimator {
             "SELECT sum(pg_relation_size(member))::int8 / current_setting('block_size')::int FROM rowship.get_table_tree(?::regclass) member",
             tableName);
     if (pageCount == 0) {
-      return 0;
+      return;
     }
     double fraction = Math.min(1, SAMPLED_PAGE_COUNT / (double) pageCount);
-    return Sql.queryOne(
+    Sql.forEachRow(
         connection,
-        "SELECT count(*) FROM %s t TABLESAMPLE SYSTEM (%s) REPEATABLE (1) WHERE %s"
-            .formatted(tableName, 100 * fraction, condition),
-        row -> Math.round((double) row.getLong(1) / fraction));
+        "SELECT count(*) FILTER (WHERE %s) FROM %s t TABLESAMPLE SYSTEM (%s) REPEATABLE (1) WHERE %s"
+            .formatted(
+                String.join("), count(*) FILTER (WHERE ", filters),
+                tableName,
+                100 * fraction,
+                condition),
+        row -> {
+          for (int index = 0; index < rowCounts.length; index++) {
+            rowCounts[index] += Math.round((double) row.getLong(index + 1) / fraction);
+          }
+        });
   }
 }

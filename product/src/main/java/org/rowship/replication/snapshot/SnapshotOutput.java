@@ -2,15 +2,12 @@ package org.rowship.replication.snapshot;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
-import org.rowship.core.subset.Scope;
 import org.rowship.core.subset.Subscription;
-import org.rowship.core.subset.TableScopes;
 import org.rowship.storage.log.ChunkWriter;
 
 /** Stores the blocks of one snapshot, which several threads encode, and reports its growth. */
@@ -20,57 +17,68 @@ final class SnapshotOutput {
   private final ChunkWriter chunks;
   private final Consumer<SnapshotHeader> listener;
   private final Subscription subscription;
-  private final TableScopes scopes;
+  private final int maxQueuedChunkCount;
   private SnapshotHeader header;
   private long rowCount;
 
-  /** Collects one thread's changes into blocks. */
-  final class Buffer {
-    private final List<Change> changes = new ArrayList<>();
-    private long byteCount;
+  /** Filtered changes that do not fill a block yet. All threads share them, to bound the memory. */
+  private List<Change> pendingChanges = new ArrayList<>();
 
-    /** Drops a change whose key is outside the snapshot's subscription. */
-    void addChange(Change change) throws InterruptedException {
-      if (subscription.isPartial()
-          && !subscription.holdsKey(
-              change.key(), Objects.requireNonNullElse(scopes.findScope(change), Scope.SHARED))) {
-        return;
-      }
-      changes.add(change);
-      byteCount += change.getByteCount();
-      if (byteCount > BlockCodec.TARGET_BYTES) {
-        flush();
-      }
-    }
-
-    void flush() throws InterruptedException {
-      if (!changes.isEmpty()) {
-        writeBlock(BlockCodec.encode(changes), changes.size());
-        changes.clear();
-        byteCount = 0;
-      }
-    }
-  }
+  private long pendingByteCount;
 
   SnapshotOutput(
       ChunkWriter chunks,
+      int maxQueuedChunkCount,
       SnapshotHeader first,
-      TableScopes scopes,
       Consumer<SnapshotHeader> listener) {
     subscription = first.subscription();
-    this.scopes = scopes;
     this.chunks = chunks;
+    this.maxQueuedChunkCount = maxQueuedChunkCount;
     this.listener = listener;
     header = first;
     listener.accept(first);
   }
 
+  Subscription getSubscription() {
+    return subscription;
+  }
+
+  /** Writes a block once the changes of this call and of earlier ones fill it. */
+  void addChanges(List<Change> changes) throws InterruptedException {
+    writeBlock(takeChanges(changes, BlockCodec.TARGET_BYTES));
+  }
+
+  /** Writes the changes that {@link #addChanges} has kept. */
+  void flush() throws InterruptedException {
+    writeBlock(takeChanges(List.of(), 0));
+  }
+
+  void writeBlock(List<Change> changes) throws InterruptedException {
+    if (!changes.isEmpty()) {
+      appendBlock(BlockCodec.encode(changes), changes.size());
+    }
+  }
+
   SnapshotHeader finish() throws InterruptedException {
+    flush();
     return header.withContent(rowCount, chunks.finish(), true);
   }
 
-  private synchronized void writeBlock(byte[] block, int changeCount) throws InterruptedException {
+  private synchronized List<Change> takeChanges(List<Change> added, long minByteCount) {
+    pendingChanges.addAll(added);
+    pendingByteCount += Change.sumByteCounts(added);
+    if (pendingByteCount < minByteCount) {
+      return List.of();
+    }
+    List<Change> taken = pendingChanges;
+    pendingChanges = new ArrayList<>();
+    pendingByteCount = 0;
+    return taken;
+  }
+
+  private synchronized void appendBlock(byte[] block, int changeCount) throws InterruptedException {
     chunks.writeBlock(block);
+    chunks.awaitQueuedChunks(maxQueuedChunkCount);
     rowCount += changeCount;
     ChunkedPayload prefix = chunks.getLoggedPrefix();
     if (prefix.chunkCount() >= header.chunkedPayload().chunkCount() + CHUNKS_PER_REPORT) {

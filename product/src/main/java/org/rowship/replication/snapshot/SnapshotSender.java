@@ -1,10 +1,15 @@
 package org.rowship.replication.snapshot;
 
+import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
@@ -20,8 +25,12 @@ import org.rowship.core.version.VersionVector;
 
 /**
  * Provides the snapshots that peers request, and keeps each until it is merged, so a transfer can
- * resume. One snapshot grows at a time, and peers that lack about the same rows share it. An office
- * that is receiving a large snapshot relays it to the neighbors that need it too.
+ * resume. One snapshot grows at a time, and peers that lack about the same rows share it. The first
+ * copies of partial offices that wait together grow from one scan. An office that is receiving a
+ * snapshot relays it to the neighbors that need it too.
+ *
+ * <p>An exported first copy is used only for a peer that states all its chunks. It is kept until
+ * that peer has merged any first copy.
  */
 public final class SnapshotSender {
   /** A peer accepts a snapshot that is this much larger than its own would be. */
@@ -32,9 +41,10 @@ public final class SnapshotSender {
   /** A smaller second snapshot is merged within about a second. */
   private static final long MIN_OUTDATING_ROW_COUNT = 50_000;
 
-  /**
-   * Neighbors are offered a small snapshot only after its merge, and request it within this time.
-   */
+  /** Each takes up to about 1 MB of heap while it grows. */
+  private static final int MAX_FIRST_COPIES_PER_SCAN = 48;
+
+  /** A small snapshot can be merged before the neighbors request it, within this time. */
   private static final Duration MERGED_RETENTION_TIME = Duration.ofSeconds(5);
 
   /**
@@ -54,6 +64,9 @@ public final class SnapshotSender {
 
   /** Is held while a snapshot grows, and for each write of the {@link SnapshotStore}. */
   private final Lock lock = new ReentrantLock();
+
+  /** By peer ID, the partial offices whose first copies have not been started. */
+  private final Map<Integer, Subscriber> waitingFirstCopies = new ConcurrentSkipListMap<>();
 
   private final AtomicInteger runningRelayCount = new AtomicInteger();
   private volatile @Nullable SnapshotRelay latestRelay;
@@ -83,11 +96,59 @@ public final class SnapshotSender {
    */
   public void prepareSnapshot(
       int peerId, VersionVector applied, Map<Long, Integer> chunkCounts, Subscriber subscriber) {
+    if (isPartialFirstCopy(applied, subscriber)) {
+      waitingFirstCopies.put(peerId, subscriber);
+    }
     context
         .tasks()
         .start(
             "snapshot-builder-" + peerId,
             () -> provideSnapshot(peerId, applied, chunkCounts, subscriber));
+  }
+
+  /** Builds and stores the first copy of a child for a file. It replaces the last export. */
+  public SnapshotHeader exportFirstCopy(int peerId, Subscription subscription)
+      throws SQLException, InterruptedException {
+    if (!context.applied().hasRows() || source.readMembershipChange(peerId).isEmpty()) {
+      throw new IllegalArgumentException(
+          "this office lacks its own first copy, or the invitation of office "
+              + peerId
+              + "; try again later");
+    }
+    lock.lockInterruptibly();
+    try (SnapshotSource.Session session = source.openSession()) {
+      // An earlier first copy of the peer must not count as the end of this one.
+      deleteFinishedSnapshots(session.getStore());
+      SnapshotHeader header =
+          session
+              .buildSnapshots(
+                  VersionVector.EMPTY,
+                  List.of(new SnapshotSource.Output(subscription, prefix -> {})))
+              .get(0);
+      session.getStore().assignSnapshot(SnapshotStore.getExportId(peerId), header);
+      return header;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  public void discardExport(int peerId) throws SQLException, InterruptedException {
+    updateStore(store -> store.deleteEntry(SnapshotStore.getExportId(peerId)));
+  }
+
+  /** Returns why the export with {@code payloadId} cannot be the peer's first copy, or null. */
+  public @Nullable String findExportObstacle(int peerId, long payloadId) throws SQLException {
+    SnapshotHeader export = source.readExport(peerId);
+    if (export == null || export.chunkedPayload().id() != payloadId) {
+      return "the parent no longer has this export, which has expired, been cancelled, or been made at another office";
+    } else if (source.hasLaterMigration(export.covered())) {
+      // The peer has the later schema, whose constraints the exported rows can violate.
+      return "a migration has changed the schema since the export";
+    }
+    // A rebuilt office must not write before it has the edits of the server that it replaces.
+    return export.covered().containsAll(context.log().getLogged().filterOffice(peerId))
+        ? null
+        : "it lacks edits that this office's earlier server has shipped since";
   }
 
   /** Returns what the complete snapshots of this session cover, which can be uncaptured. */
@@ -104,9 +165,11 @@ public final class SnapshotSender {
   public void deleteFinishedSnapshots(SnapshotStore store) throws SQLException {
     if (runningRelayCount.get() == 0 && context.applied().hasRows() && lock.tryLock()) {
       try {
-        for (Map.Entry<Integer, SnapshotHeader> entry : store.readHeaders().entrySet()) {
+        Map<Integer, SnapshotHeader> headers = store.readHeaders();
+        for (Map.Entry<Integer, SnapshotHeader> entry : headers.entrySet()) {
           if (isFinished(entry.getKey(), entry.getValue())) {
             store.deleteEntry(entry.getKey());
+            deleteReplacedExport(store, headers, entry.getKey());
           }
         }
       } finally {
@@ -115,9 +178,26 @@ public final class SnapshotSender {
     }
   }
 
+  /** Deletes the export of a peer that has merged its entry, if that entry is a first copy. */
+  private static void deleteReplacedExport(
+      SnapshotStore store, Map<Integer, SnapshotHeader> headers, int peerId) throws SQLException {
+    SnapshotHeader merged = headers.get(peerId);
+    int exportId = SnapshotStore.getExportId(peerId);
+    if (merged != null
+        && merged.since().isEmpty()
+        && SnapshotStore.isExportId(exportId)
+        && headers.containsKey(exportId)) {
+      store.deleteEntry(exportId);
+    }
+  }
+
   private boolean isFinished(int receiverId, SnapshotHeader header) {
     VersionVector covered = header.covered();
     Topology topology = context.route().get().getConfiguredTree();
+    if (SnapshotStore.isExportId(receiverId)) {
+      return topology.getNeighborIds(officeId).stream()
+          .noneMatch(id -> SnapshotStore.getExportId(id) == receiverId);
+    }
     // The receiver can have got the rows from another uplink.
     VersionVector stated = context.route().getFlushedVersionVector(receiverId);
     return receiverId == officeId
@@ -137,17 +217,11 @@ public final class SnapshotSender {
         && context.getNeighborIds().stream().anyMatch(id -> !isFinished(id, merged));
   }
 
-  /**
-   * Relays a first copy or a large snapshot until it is complete or interrupted. It must precede
-   * the merge.
-   */
+  /** Relays a snapshot until it is complete or interrupted. It must precede the merge. */
   void startRelay(int sourceId, IncomingSnapshot snapshot) {
     SnapshotHeader prefix = snapshot.getLoggedPrefix();
     latestRelay = null;
-    if (context.getNeighborIds().size() > 1
-        && !prefix.subscription().isPartial()
-        && (!context.applied().hasRows()
-            || prefix.getExpectedRowCount() >= context.minRelayedRowCount())) {
+    if (context.getNeighborIds().size() > 1 && !prefix.subscription().isPartial()) {
       SnapshotRelay relay =
           new SnapshotRelay(
               sourceId,
@@ -167,16 +241,11 @@ public final class SnapshotSender {
   private void runRelay(SnapshotRelay relay) throws SQLException, InterruptedException {
     SnapshotHeader last = relay.publishHeaders();
     if (last.isComplete()) {
-      lock.lockInterruptibly();
-      try {
-        source.updateStore(
-            store -> {
-              store.assignSnapshot(officeId, last);
-              completeSnapshot(store, relay.growing(), last);
-            });
-      } finally {
-        lock.unlock();
-      }
+      updateStore(
+          store -> {
+            store.assignSnapshot(officeId, last);
+            completeSnapshot(store, relay.growing(), last);
+          });
     } else {
       relay
           .growing()
@@ -185,6 +254,35 @@ public final class SnapshotSender {
           .forEach(subscriber -> subscriber.abortAction.run());
     }
     runningRelayCount.decrementAndGet();
+  }
+
+  private void updateStore(SnapshotSource.StoreUpdate update)
+      throws SQLException, InterruptedException {
+    lock.lockInterruptibly();
+    try {
+      source.updateStore(update);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns whether the peer has all chunks of its export, whose header it then gets. */
+  private boolean tryProvideExport(
+      int peerId, Map<Long, Integer> chunkCounts, Subscriber subscriber)
+      throws SQLException, InterruptedException {
+    SnapshotHeader export = chunkCounts.isEmpty() ? null : source.readExport(peerId);
+    if (export == null
+        || !export.subscription().equals(subscriber.subscription())
+        || chunkCounts.getOrDefault(export.chunkedPayload().id(), 0)
+            < export.chunkedPayload().chunkCount()
+        || findExportObstacle(peerId, export.chunkedPayload().id()) != null) {
+      return false;
+    }
+    waitingFirstCopies.remove(peerId, subscriber);
+    GrowingSnapshot imported = new GrowingSnapshot();
+    imported.subscribe(peerId, subscriber);
+    updateStore(store -> completeSnapshot(store, imported, export));
+    return true;
   }
 
   private @Nullable SnapshotRelay findRelay(int peerId, VersionVector known) {
@@ -199,6 +297,9 @@ public final class SnapshotSender {
   private void provideSnapshot(
       int peerId, VersionVector applied, Map<Long, Integer> chunkCounts, Subscriber subscriber)
       throws SQLException, InterruptedException {
+    if (applied.isEmpty() && tryProvideExport(peerId, chunkCounts, subscriber)) {
+      return;
+    }
     Subscription subscription = subscriber.subscription();
     SnapshotRelay relay = subscription.isPartial() ? null : findRelay(peerId, applied);
     if (relay != null && relay.growing().trySubscribe(peerId, subscriber, header -> true)) {
@@ -226,9 +327,17 @@ public final class SnapshotSender {
         return;
       }
     }
+    if (isPartialFirstCopy(applied, subscriber) && !waitingFirstCopies.remove(peerId, subscriber)) {
+      // Another peer's scan has built it, or the peer has sent a later request.
+      lock.unlock();
+      return;
+    }
     try (SnapshotSource.Session session = source.openSession()) {
       SnapshotStore store = session.getStore();
       Map<Integer, SnapshotHeader> headers = readIntactHeaders(store);
+      if (!applied.isEmpty()) {
+        deleteReplacedExport(store, headers, peerId);
+      }
       SnapshotHeader previous = headers.get(peerId);
       Optional<SnapshotHeader> stored =
           previous != null
@@ -237,9 +346,14 @@ public final class SnapshotSender {
                   && !isRepeatedSurplus(previous, applied)
                   && !isOutdated(previous, applied, chunkCounts)
               ? Optional.of(previous)
-              : headers.values().stream().filter(isSuitable).findFirst();
+              : Maps.filterKeys(headers, id -> !SnapshotStore.isExportId(id)).values().stream()
+                  .filter(isSuitable)
+                  .findFirst();
       if (stored.isEmpty() && !context.applied().hasRows()) {
         subscriber.abortAction.run();
+        return;
+      } else if (stored.isEmpty() && isPartialFirstCopy(applied, subscriber)) {
+        buildFirstCopies(session, peerId, subscriber, headers.keySet());
         return;
       }
       growing.subscribe(peerId, subscriber);
@@ -248,12 +362,50 @@ public final class SnapshotSender {
           growing,
           stored.isPresent()
               ? stored.get()
-              : session.buildSnapshot(
-                  subscription.isPartial() ? applied : widenForNeighbors(applied, rowCount),
-                  subscription,
-                  growing::publishHeader));
+              : session
+                  .buildSnapshots(
+                      subscription.isPartial() ? applied : widenForNeighbors(applied, rowCount),
+                      List.of(new SnapshotSource.Output(subscription, growing::publishHeader)))
+                  .get(0));
     } finally {
       lock.unlock();
+    }
+  }
+
+  private static boolean isPartialFirstCopy(VersionVector applied, Subscriber subscriber) {
+    return applied.isEmpty() && subscriber.subscription().isPartial();
+  }
+
+  /**
+   * Builds the first copy of {@code peerId} together with those that wait. The peers in {@code
+   * storedIds} may resume a stored snapshot, so they are left to their own tasks.
+   */
+  private void buildFirstCopies(
+      SnapshotSource.Session session, int peerId, Subscriber subscriber, Set<Integer> storedIds)
+      throws SQLException, InterruptedException {
+    Map<Integer, Subscriber> subscribers = new TreeMap<>(Map.of(peerId, subscriber));
+    waitingFirstCopies.forEach(
+        (id, waiting) -> {
+          if (subscribers.size() < MAX_FIRST_COPIES_PER_SCAN
+              && id != peerId
+              && !storedIds.contains(id)
+              && !storedIds.contains(SnapshotStore.getExportId(id))
+              && waitingFirstCopies.remove(id, waiting)) {
+            subscribers.put(id, waiting);
+          }
+        });
+    List<GrowingSnapshot> snapshots = new ArrayList<>();
+    List<SnapshotSource.Output> outputs = new ArrayList<>();
+    subscribers.forEach(
+        (id, waiting) -> {
+          GrowingSnapshot snapshot = new GrowingSnapshot();
+          snapshot.subscribe(id, waiting);
+          snapshots.add(snapshot);
+          outputs.add(new SnapshotSource.Output(waiting.subscription(), snapshot::publishHeader));
+        });
+    List<SnapshotHeader> headers = session.buildSnapshots(VersionVector.EMPTY, outputs);
+    for (int index = 0; index < headers.size(); index++) {
+      completeSnapshot(session.getStore(), snapshots.get(index), headers.get(index));
     }
   }
 

@@ -9,6 +9,15 @@ import org.rowship.core.segment.SnapshotHeader;
  * last entry.
  */
 public interface SnapshotStore {
+  /** Returns the ID of the entry that holds the exported first copy of {@code officeId}. */
+  static int getExportId(int officeId) {
+    return -officeId;
+  }
+
+  static boolean isExportId(int entryId) {
+    return entryId < 0;
+  }
+
   Map<Integer, SnapshotHeader> readHeaders() throws SQLException;
 
   /** Replaces the entry of {@code officeId}. */

@@ -16,8 +16,7 @@ public record TransferContext(
     Marks marks,
     RouteTable route,
     TaskStarter tasks,
-    Ticker ticker,
-    long minRelayedRowCount) {
+    Ticker ticker) {
   List<Integer> getNeighborIds() {
     return route.get().getNeighborIds();
   }

@@ -22,8 +22,12 @@ public final class AgentLock {
       """
       SELECT EXISTS (SELECT FROM pg_locks l JOIN pg_stat_activity a USING (pid) JOIN pg_class c ON c.oid = l.classid
         WHERE l.locktype = 'advisory' AND l.classid = 'rowship.local_state'::regclass AND l.objsubid = 2 AND l.mode = 'ExclusiveLock'
-          AND l.granted AND a.datname = current_database() AND pid <> pg_backend_pid() AND pg_has_role(a.usesysid, c.relowner, 'MEMBER'))
+          AND l.granted AND a.datname = current_database() AND pid <> pg_backend_pid() AND pg_has_role(a.usesysid, c.relowner, 'MEMBER') %s)
       """;
+
+  /** The key of {@link #markUpgrade} is a single number, so it is no key of the agent's lock. */
+  private static final String IS_UPGRADE =
+      "AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (0, c.oid, 1))";
 
   private AgentLock() {}
 
@@ -39,7 +43,7 @@ public final class AgentLock {
     }
     // The holder of key 0 has not waited yet, and outlasts a caller that is about to give up.
     Deadline deadline = Deadline.after(key == 0 ? TIMEOUT : Duration.ZERO);
-    while (Sql.queryBoolean(connection, HAS_OTHER_AGENT)) {
+    while (Sql.queryBoolean(connection, HAS_OTHER_AGENT.formatted(""))) {
       if (deadline.isExpired()) {
         Sql.call(connection, "SELECT pg_advisory_unlock(" + LOCK_CLASS + ", ?)", key);
         return false;
@@ -47,6 +51,16 @@ public final class AgentLock {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
     return true;
+  }
+
+  /** States, until {@code connection} closes, that it has the lock in order to upgrade. */
+  public static void markUpgrade(Connection connection) throws SQLException {
+    Sql.execute(
+        connection, "SELECT pg_try_advisory_lock_shared('rowship.local_state'::regclass::bigint)");
+  }
+
+  public static boolean isHeldForUpgrade(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, HAS_OTHER_AGENT.formatted(IS_UPGRADE));
   }
 
   private static boolean tryLockKey(Connection connection, int key) throws SQLException {

@@ -108,6 +108,9 @@ final class CaptureSql {
     variables.put(
         "replace_single_evicted_row",
         replaceEvictedRows(rows + " n", "base_origin", "base_counter"));
+    variables.put(
+        "key_range_probe",
+        tombstones.hasIntegerKey() ? renderFragment("key_range_probe", rows, Map.of()) : "");
     variables.put("outranks_tombstone", OUTRANKS_TOMBSTONE);
     variables.put(
         "token_guard",
@@ -117,11 +120,12 @@ final class CaptureSql {
     variables.put(
         "append_single_new_key",
         appendSingle(
+            STAMP,
             NO_BASE,
             "%s n WHERE CASE WHEN %s THEN false ELSE NOT EXISTS %s END"
                 .formatted(rows, getBulkCondition(rows), findTombstone())));
-    variables.put("append_single", appendSingle(NO_BASE, rows + " n"));
-    variables.put("append_single_with_base", appendSingle(SINGLE_BASE, rows + " n"));
+    variables.put("append_single", appendSingle(STAMP, NO_BASE, rows + " n"));
+    variables.put("append_single_with_base", appendSingle(STAMP, SINGLE_BASE, rows + " n"));
     variables.put("append_bulk", appendBulk(STAMP, NO_BASE, rows + " n"));
     variables.put(
         "append_with_bases",
@@ -227,24 +231,37 @@ final class CaptureSql {
   }
 
   private String captureUpdates(String oldSource, String newSource) {
-    String oldRows = selectRows(oldSource, "");
+    String values = UnchangedColumns.selectValues(schemaVersion, "r");
     String keepsKey = " n WHERE n.local_counter = n.counter AND ";
     Map<String, String> variables = new HashMap<>();
-    variables.put("token_guard", TokenSql.getWriteGuard(table, oldRows));
+    variables.put("token_guard", TokenSql.getWriteGuard(table, selectRows(oldSource, "")));
     variables.put("log_stale_saves", logStaleSaves(oldSource));
+    variables.put("old_values", values);
+    variables.put("old_source", oldSource);
     variables.put(
         "append_single",
         appendSingle(
-            SINGLE_BASE,
-            selectRows(newSource, getImageColumns()) + keepsKey + "n.version > base_version"));
+            formatStamp(UnchangedColumns.compareValues(schemaVersion, "old_row", "n")),
+            "old_row.origin, old_row.counter",
+            selectRows(newSource, getImageColumns() + values)
+                + keepsKey
+                + "n.version > old_row.version"));
+    variables.put("numbered_old_rows", selectNumberedRows(oldSource, values));
+    variables.put("numbered_new_rows", selectNumberedRows(newSource, values));
+    variables.put("unchanged_columns", UnchangedColumns.compareValues(schemaVersion, "o", "n"));
     variables.put(
         "append_bulk",
         appendBulk(
-            STAMP,
+            formatStamp("masks[n.row_index]"),
             UPDATE_BASE,
             selectNumberedRows(newSource, getImageColumns()) + keepsKey + IS_CHANGED));
     variables.put("capture_key_changes", isPartitioned ? "" : captureKeyChanges());
-    return renderFragment("updates", oldRows, variables);
+    return renderFragment("updates", selectRows(oldSource, ""), variables);
+  }
+
+  /** {@code unchangedColumns} is SQL for the bits of {@link UnchangedColumns}. */
+  private static String formatStamp(String unchangedColumns) {
+    return STAMP.replace("n.token_epoch::int8", "n.token_epoch::int8 | " + unchangedColumns);
   }
 
   private String captureKeyChanges() {
@@ -282,7 +299,7 @@ final class CaptureSql {
         """
         WITH n AS MATERIALIZED (
           SELECT rowship.get_origin() AS origin,
-            CASE WHEN rowship.has_counter_block() THEN rowship.draw_block_counter() ELSE rowship.draw_counter() END AS counter,
+            coalesce(CASE WHEN rowship.is_drawing_block() THEN rowship.advance_block_position() END, rowship.draw_counter()) AS counter,
             n.version + 1 AS version, clock_timestamp() AS edited_at, n.token_epoch, n.token_holder, n.compact_key,
             n.origin AS base_origin, n.counter AS base_counter, %s AS new_key%s FROM %s n WHERE %s),
         stored AS (INSERT INTO %s SELECT n.origin, n.counter, n.version, n.edited_at, n.token_epoch, n.token_holder, n.compact_key, n.new_key FROM n"""
@@ -409,9 +426,9 @@ final class CaptureSql {
             stamp, table.id(), base, schemaVersionId, tombstones.getKeyImage(tombstone), values);
   }
 
-  private String appendSingle(String base, String source) {
+  private String appendSingle(String stamp, String base, String source) {
     String values = checkImage("n.row_values", Change.MAX_IMAGE_BYTES, "row");
-    return appendRow(selectChanges(STAMP, base, values, source));
+    return appendRow(selectChanges(stamp, base, values, source));
   }
 
   private String appendBulk(String stamp, String base, String source) {

@@ -25,7 +25,7 @@ public final class CaptureTriggers {
       END IF;"""
           .formatted(StampColumns.UNSET_COUNTER);
 
-  private static final long MIN_BLOCK_OFFSET = Long.MIN_VALUE / 2;
+  private static final long MIN_MISSING_LASTVAL = Long.MIN_VALUE / 2;
 
   /** Triggers fire in the byte order of their names. */
   private static final String STAMP_TRIGGERS =
@@ -56,8 +56,6 @@ public final class CaptureTriggers {
         FOR EACH ROW WHEN (rowship.is_row_trigger_due()) EXECUTE FUNCTION rowship.capture_row_%2$s();
       """;
 
-  private static final String SAVE_LASTVAL = Sql.readScript("capture/save_lastval.sql");
-
   private CaptureTriggers() {}
 
   /** Returns the variables of the capture functions that all tables share. */
@@ -71,14 +69,14 @@ public final class CaptureTriggers {
         CounterBlocks.LOCK_PREFIX,
         "max_counter",
         CounterBlocks.MAX_COUNTER,
-        "min_block_offset",
-        MIN_BLOCK_OFFSET,
-        "max_block_offset",
-        MIN_BLOCK_OFFSET + CounterBlocks.SIZE - 1,
+        "min_missing_lastval",
+        MIN_MISSING_LASTVAL,
+        "max_missing_lastval",
+        MIN_MISSING_LASTVAL + CounterBlocks.SIZE - 1,
         "max_image_bytes",
         Change.MAX_IMAGE_BYTES,
         "draw_counter",
-        SqlTemplate.render("capture/draw_counter.sql", Map.of("save_lastval", SAVE_LASTVAL)),
+        Sql.readScript("capture/draw_counter.sql"),
         "append_chunk",
         OutboxSql.appendRow("VALUES (first_change.*, DEFAULT, DEFAULT, more_changes)"),
         "restore_stamp",
@@ -105,6 +103,9 @@ public final class CaptureTriggers {
             (name, body) -> {
               variables.put("function", "rowship.capture_" + name + "_" + table.id());
               variables.put("body", body);
+              variables.put(
+                  "captures_writes",
+                  name.equals("row") ? "TG_OP <> 'DELETE'" : !name.equals("delete"));
               script.append(SqlTemplate.render("capture/capture_function.sql", variables));
             });
     script.append(
@@ -114,6 +115,7 @@ public final class CaptureTriggers {
             String.join(", ", StampColumns.NAMES),
             table.token() ? " OR DELETE" : ""));
     members.forEach(member -> script.append(STATEMENT_TRIGGERS.formatted(member, table.id())));
+    script.append(WriterStore.formatTrigger(table, officeId));
     script.append(ConstraintRechecks.formatTriggers(connection, table));
     Sql.execute(connection, script.toString());
     DdlGuard.installStatementTriggers(connection, table.name());
@@ -129,7 +131,6 @@ public final class CaptureTriggers {
     SchemaVersion schemaVersion = table.schemaVersion();
     TombstoneTable tombstones = new TombstoneTable(schemaVersion);
     Map<String, Object> variables = new HashMap<>(getSupportVariables());
-    variables.put("save_lastval", SAVE_LASTVAL);
     variables.put("suffix", table.id());
     variables.put("table", table.name());
     variables.put("table_id", table.id());

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.conflict.WriterRule;
 import org.rowship.core.subset.Scope;
 import org.rowship.core.subset.TableScopes;
 import org.rowship.platform.database.SqlStates;
@@ -22,6 +24,7 @@ public final class Catalog implements TableScopes {
   private final long version;
   private final SchemaVersionHistory history;
   private final String mismatchCause;
+  private final WriterRule writerRule;
   private final ImmutableMap<Integer, Table> tablesById;
   private final Set<Integer> observedTableIds;
   private final Map<Integer, Scope> scopesByTableId;
@@ -32,7 +35,9 @@ public final class Catalog implements TableScopes {
       SchemaVersionHistory history,
       String mismatchCause,
       List<Table> tables,
+      WriterRule writerRule,
       Map<Integer, Scope> scopesByTableId) {
+    this.writerRule = writerRule;
     this.scopesByTableId = scopesByTableId;
     this.history = history;
     this.mismatchCause = mismatchCause;
@@ -47,6 +52,10 @@ public final class Catalog implements TableScopes {
   /** Returns the row count of {@code rowship.catalog_change} before the tables were read. */
   public long getVersion() {
     return version;
+  }
+
+  public WriterRule getWriterRule() {
+    return writerRule;
   }
 
   public Collection<Table> getTables() {
@@ -76,13 +85,13 @@ public final class Catalog implements TableScopes {
 
   /**
    * Converts changes of earlier schema versions to the current ones, and omits those of removed
-   * tables and the transfers of invalid keys.
+   * tables or expired partitions, and the transfers of invalid keys.
    */
   public List<Change> upgradeChanges(List<Change> changes) {
     return history.isEmpty() && changes.stream().noneMatch(Change::isInvalidTransfer)
         ? changes
         : changes.stream()
-            .filter(change -> !change.isInvalidTransfer())
+            .filter(change -> !change.isInvalidTransfer() && !isExpired(change.key()))
             .map(history::upgradeChange)
             .filter(Objects::nonNull)
             .toList();
@@ -97,15 +106,24 @@ public final class Catalog implements TableScopes {
     return history.groupByDiscardedColumns(connection, this, changes);
   }
 
+  /** Returns whether a migration has expired the partition of {@code key}. */
+  public boolean isExpired(RowKey key) {
+    return history.isExpired(key);
+  }
+
   /** Returns whether a migration has removed the table of {@code change}. */
   public boolean isRemoved(Change change) {
     return history.upgradeChange(change) == null;
   }
 
-  /** Returns whether {@code change} has the current schema version or an earlier one. */
-  public boolean knowsSchemaVersion(Change change) {
-    Change upgraded = history.upgradeChange(change);
-    return upgraded == null || schemaVersionsById.containsKey(upgraded.schemaVersionId());
+  /** Returns whether {@code schemaVersionId} is a current or an earlier schema version here. */
+  public boolean hasSchemaVersion(int schemaVersionId) {
+    return schemaVersionsById.containsKey(schemaVersionId) || history.contains(schemaVersionId);
+  }
+
+  /** Describes a current or an earlier schema version. */
+  public ColumnNames getColumnNames(int schemaVersionId) {
+    return history.getColumnNames(schemaVersionId, schemaVersionsById);
   }
 
   @Override

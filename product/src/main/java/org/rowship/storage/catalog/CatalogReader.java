@@ -2,6 +2,7 @@ package org.rowship.storage.catalog;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.rowship.platform.database.Sql;
 
 /** Reads the replicated tables with their earlier schema versions. */
@@ -14,13 +15,16 @@ public final class CatalogReader {
 
   public static Catalog readCatalog(Connection connection) throws SQLException {
     long version = readVersion(connection);
+    SchemaVersionHistory history = new SchemaVersionHistory(connection);
+    List<Table> tables = TableReader.readTables(connection, Integer.MIN_VALUE, Integer.MAX_VALUE);
     return new Catalog(
         version,
-        new SchemaVersionHistory(connection),
+        history,
         Sql.queryString(
             connection,
             "SELECT coalesce(max(cause), 'a migration has not run here yet, or the offices were installed with different schemas') FROM rowship.migration_failure"),
-        TableReader.readTables(connection, Integer.MIN_VALUE, Integer.MAX_VALUE),
+        tables,
+        WriterStore.readRule(connection, tables),
         SubsetStore.readScopes(connection, Integer.MIN_VALUE, Integer.MAX_VALUE));
   }
 

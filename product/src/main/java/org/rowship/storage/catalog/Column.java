@@ -17,6 +17,9 @@ import org.rowship.platform.database.WireType;
  */
 public record Column(
     String name, String declaredType, String castType, String baseType, WireType wireType) {
+  /** PostgreSQL rarely compresses a shorter value, or stores it out of line. */
+  private static final int MAX_REWRITTEN_BYTES = 256;
+
   private static final Set<String> STRING_TYPES = Set.of("text", "varchar");
   private static final Set<String> MAY_HOLD_JSON = Set.of("json", "_json", "enum", "other");
   private static final Set<String> MAY_HOLD_TIMESTAMPTZ =
@@ -24,6 +27,7 @@ public record Column(
           "_timestamptz", "tstzrange", "_tstzrange", "tstzmultirange", "_tstzmultirange", "other");
   private static final Set<String> FIXED_FORMAT_TYPES =
       Set.of("text", "varchar", "bpchar", "enum", "json", "jsonb", "inet");
+  private static final Set<String> DOCUMENT_TYPES = Set.of("text", "varchar", "json", "jsonb");
   private static final String NESTED_XML_BRANCH =
       "WHEN rowship.has_nested_xml(CASE WHEN false THEN %1$s END) THEN rowship.format_nested_xml(%1$s, false) ";
 
@@ -53,6 +57,11 @@ public record Column(
   /** Returns whether the type is known to be neither an array nor a composite type. */
   public boolean isScalar() {
     return wireType != WireType.TEXT || FIXED_FORMAT_TYPES.contains(baseType);
+  }
+
+  /** Returns whether the type below any domains is {@code text} or {@code varchar}. */
+  boolean isString() {
+    return STRING_TYPES.contains(baseType);
   }
 
   /** Returns the type of {@link #toWire}. */
@@ -112,6 +121,25 @@ public record Column(
     return baseType.equals("enum") || baseType.equals("other")
         ? fromWire(value)
         : value + "::pg_catalog." + Sql.quoteIdentifier(baseType);
+  }
+
+  /**
+   * Like {@link #fromWire}, but keeps this column of {@code row} if it has the same long value.
+   * PostgreSQL would otherwise compress and store that value again, and update each index.
+   */
+  public String fromWireUnlessStored(String value, String row) {
+    boolean isBinary = wireType == WireType.BYTEA;
+    if (!isBinary && !DOCUMENT_TYPES.contains(baseType)) {
+      return fromWire(value);
+    }
+    String stored = row + "." + getQuotedName();
+    return "CASE WHEN octet_length(%1$s) > %2$s AND %3$s = %1$s THEN %4$s ELSE %5$s END"
+        .formatted(
+            value,
+            MAX_REWRITTEN_BYTES,
+            isBinary ? stored + "::bytea" : toText(stored) + " COLLATE \"C\"",
+            stored,
+            fromWire(value));
   }
 
   /** Reads a wire value like {@code rowship.get_literal_sql}, without a user's cast from text. */

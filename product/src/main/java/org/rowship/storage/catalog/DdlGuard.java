@@ -79,8 +79,7 @@ public final class DdlGuard {
           CREATE OR REPLACE TRIGGER rowship_truncate BEFORE TRUNCATE ON %1$s
             EXECUTE FUNCTION rowship.refuse_statement('other offices would keep the rows; use DELETE');
           CREATE OR REPLACE TRIGGER rowship_nested_write BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s
-            WHEN (pg_trigger_depth() > 0 AND (current_setting('application_name') = '%2$s' OR NOT rowship.is_internal_write()))
-            EXECUTE FUNCTION rowship.refuse_statement('an ENABLE ALWAYS or ENABLE REPLICA trigger wrote to it while a change was applied, by Rowship or a subscription; make it an ordinary trigger, or write from a client, whose writes replicate');
+            WHEN (pg_trigger_depth() > 0) EXECUTE FUNCTION rowship.refuse_nested_write('%2$s');
           ALTER TABLE %1$s ENABLE REPLICA TRIGGER rowship_nested_write
           """
               .formatted(member, Database.AGENT_APPLICATION_NAME));

@@ -7,7 +7,7 @@ import org.rowship.core.version.VersionVector;
 /**
  * What a migration discarded from one schema version, and the columns that decode its changes.
  *
- * @param droppedNames null if the migration removed the table
+ * @param droppedNames null if the migration removed the table or expired a partition
  * @param headVersionVector the changes that the head office had before the migration
  */
 public record DiscardedColumns(

@@ -17,12 +17,18 @@ public final class KindColumns {
   private static final int EDIT_FLAG = 1 << 16;
   private static final int KEY_CHANGE_FLAG = 1 << 17;
 
+  /** Unlike {@link #EDIT_FLAG}, it gives each change a kind, which a list of writers needs. */
+  private static final int CHECKED_EDIT_FLAG = 1 << 18;
+
   private KindColumns() {}
 
   /**
    * Returns SQL to append to the {@code token_holder} of an application's change of {@code table}.
    */
   static String getEditFlag(Table table) {
+    if (!table.writers().admitsAll()) {
+      return " | " + CHECKED_EDIT_FLAG;
+    }
     return table.token() ? " | " + EDIT_FLAG : "";
   }
 
@@ -61,7 +67,7 @@ public final class KindColumns {
   }
 
   public static int removeFlags(int tokenHolderColumn) {
-    return tokenHolderColumn & ~(EDIT_FLAG | KEY_CHANGE_FLAG);
+    return tokenHolderColumn & ~(EDIT_FLAG | KEY_CHANGE_FLAG | CHECKED_EDIT_FLAG);
   }
 
   /** Gives {@code change}, which has the record's {@code row_values}, the kind of that record. */
@@ -71,7 +77,8 @@ public final class KindColumns {
     if ((tokenHolderColumn & KEY_CHANGE_FLAG) != 0 && values != null) {
       kind = ChangeKind.ofKeyChange(new String(values, UTF_8));
       values = null;
-    } else if ((tokenHolderColumn & EDIT_FLAG) != 0 && change.mayBeTransfer()) {
+    } else if ((tokenHolderColumn & CHECKED_EDIT_FLAG) != 0
+        || ((tokenHolderColumn & EDIT_FLAG) != 0 && change.mayBeTransfer())) {
       kind = ChangeKind.EDIT;
     } else {
       return change;

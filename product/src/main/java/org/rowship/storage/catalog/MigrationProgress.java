@@ -7,7 +7,8 @@ import org.rowship.platform.database.Sql;
 /**
  * The progress of migrations in a set of offices.
  *
- * @param minApplied the last version that each of the offices has run
+ * @param minApplied the last version that each of the offices has run, with its constraints and
+ *     indexes
  * @param maxReceived the last version that any of the offices has received or issued
  */
 public record MigrationProgress(int minApplied, int maxReceived) {
@@ -18,7 +19,7 @@ public record MigrationProgress(int minApplied, int maxReceived) {
   public static MigrationProgress read(Connection connection) throws SQLException {
     return Sql.queryOne(
         connection,
-        "SELECT least(max(version) FILTER (WHERE applied_at IS NOT NULL), (SELECT min(version) - 1 FROM rowship.deferred_constraint)), max(version) FROM rowship.migration",
+        "SELECT least(max(version) FILTER (WHERE applied_at IS NOT NULL), (SELECT min(version) - 1 FROM rowship.deferred_constraint), (SELECT min(version) - 1 FROM rowship.detached_partition), (SELECT min(version) - 1 FROM rowship.index_build)), max(version) FROM rowship.migration",
         row -> new MigrationProgress(row.getInt(1), row.getInt(2)));
   }
 
@@ -29,6 +30,11 @@ public record MigrationProgress(int minApplied, int maxReceived) {
     return WriteRefusal.readTableNames(connection).isEmpty()
         ? progress
         : progress.merge(new MigrationProgress(progress.minApplied, progress.minApplied + 1));
+  }
+
+  /** Returns whether a partition has expired whose late edits and tombstones are still there. */
+  public static boolean hasDetachedPartition(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.detached_partition)");
   }
 
   public MigrationProgress merge(MigrationProgress other) {

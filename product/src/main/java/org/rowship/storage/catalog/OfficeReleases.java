@@ -12,6 +12,17 @@ import org.rowship.platform.database.Sql;
 public final class OfficeReleases {
   private OfficeReleases() {}
 
+  /** Refuses {@code feature} while an active office may have a release that would ignore it. */
+  public static void requireFormat4(Connection connection, String feature) throws SQLException {
+    List<String> names =
+        Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices(4))");
+    if (!names.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s needs release 0.4.0 at every office, and %s may have an earlier one; upgrade or retire each, and let it connect"
+              .formatted(feature, String.join(", ", names)));
+    }
+  }
+
   public static List<OfficeRelease> readReleases(Connection connection) throws SQLException {
     return Sql.query(
         connection,

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rowship.core.change.Change;
+import org.rowship.core.topology.TableWriters;
 
 /**
  * One version of a replicated table's columns. Value columns are ordered by name, so their physical
@@ -17,15 +18,16 @@ public record SchemaVersion(
     int id, int tableId, String tableName, List<Column> keyColumns, List<Column> valueColumns) {
 
   /**
-   * Creates a schema version with the ID that each office derives from the same columns and
-   * migration.
+   * Creates a schema version with the ID that each office derives from the same columns, writers
+   * and migration.
    */
   public static SchemaVersion create(
       int tableId,
       int migrationId,
       String tableName,
       List<Column> keyColumns,
-      List<Column> valueColumns) {
+      List<Column> valueColumns,
+      TableWriters writers) {
     String description =
         Stream.of(keyColumns, valueColumns)
             .map(
@@ -36,7 +38,7 @@ public record SchemaVersion(
             .toList()
             .toString();
     return new SchemaVersion(
-        computeId(tableId + " " + migrationId + description),
+        computeId(tableId + " " + migrationId + description + (writers.admitsAll() ? "" : writers)),
         tableId,
         tableName,
         keyColumns,

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.expiry.ExpiredKeys;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 
@@ -24,6 +26,7 @@ public final class SchemaVersionHistory {
   private final Set<Integer> removedSchemaVersionIds = new HashSet<>();
   private final Map<Integer, Supplier<DiscardedColumns>> discardedBySchemaVersionId =
       new HashMap<>();
+  private final Map<Integer, ExpiredKeys> expiredKeysByTableId = new HashMap<>();
 
   SchemaVersionHistory(Connection connection) throws SQLException {
     Sql.forEachRow(
@@ -44,6 +47,11 @@ public final class SchemaVersionHistory {
             stepsBySchemaVersionId.put(row.getInt(1), Json.decode(step, SchemaVersionStep.class));
           }
         });
+    for (SchemaVersionStep step : stepsBySchemaVersionId.values()) {
+      if (step.expiredKeys() != null) {
+        expiredKeysByTableId.merge(step.tableId(), step.expiredKeys(), ExpiredKeys::union);
+      }
+    }
   }
 
   public static void recordStep(Connection connection, SchemaVersionStep step) throws SQLException {
@@ -95,12 +103,15 @@ public final class SchemaVersionHistory {
       for (Change change = received; change != null; ) {
         int id = change.schemaVersionId();
         SchemaVersionStep step = stepsBySchemaVersionId.get(id);
+        boolean expires = step != null && step.expiresKey(change.key());
         boolean discardsValues =
-            step == null ? removedSchemaVersionIds.contains(id) : !step.droppedColumns().isEmpty();
+            step == null
+                ? removedSchemaVersionIds.contains(id)
+                : expires || !step.droppedColumns().isEmpty();
         if (discardsValues && !change.isNeverEdited()) {
           groups.computeIfAbsent(id, unused -> new ArrayList<>()).add(change);
         }
-        change = step == null ? null : step.convertChange(change);
+        change = step == null || expires ? null : step.convertChange(change);
       }
     }
     Map<DiscardedColumns, List<Change>> changesByColumns = new HashMap<>();
@@ -127,6 +138,33 @@ public final class SchemaVersionHistory {
     return step == null
         ? unrecorded.describeRemoval(group)
         : unrecorded.describeDrop(step, catalog.findTable(step.tableId()), group);
+  }
+
+  /** See {@link Catalog#getColumnNames}. */
+  ColumnNames getColumnNames(int schemaVersionId, Map<Integer, SchemaVersion> currentVersions) {
+    SchemaVersion current = currentVersions.get(schemaVersionId);
+    Supplier<DiscardedColumns> recorded = discardedBySchemaVersionId.get(schemaVersionId);
+    SchemaVersionStep step = stepsBySchemaVersionId.get(schemaVersionId);
+    if (current != null) {
+      return ColumnNames.of(current.tableName(), current.keyColumns(), current.valueColumns());
+    } else if (recorded != null) {
+      DiscardedColumns columns = recorded.get();
+      return ColumnNames.of(columns.tableName(), columns.keyColumns(), columns.valueColumns());
+    }
+    return step == null
+        ? ColumnNames.UNKNOWN
+        : getColumnNames(step.toSchemaVersionId(), currentVersions).revertStep(step);
+  }
+
+  boolean contains(int schemaVersionId) {
+    return stepsBySchemaVersionId.containsKey(schemaVersionId)
+        || removedSchemaVersionIds.contains(schemaVersionId);
+  }
+
+  boolean isExpired(RowKey key) {
+    ExpiredKeys keys =
+        expiredKeysByTableId.isEmpty() ? null : expiredKeysByTableId.get(key.tableId());
+    return keys != null && keys.containsKey(key);
   }
 
   boolean isEmpty() {

@@ -1,5 +1,6 @@
 package org.rowship.storage.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
@@ -12,6 +13,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowImage;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.expiry.ExpiredKeys;
 import org.rowship.platform.database.WireType;
 
 /**
@@ -20,6 +23,7 @@ import org.rowship.platform.database.WireType;
  *
  * @param sources one for each value column of the next schema version
  * @param renamedColumns the new name by the old one
+ * @param expiredKeys null unless the migration has expired a partition
  */
 public record SchemaVersionStep(
     int tableId,
@@ -27,7 +31,8 @@ public record SchemaVersionStep(
     @JsonProperty("to_shape_id") int toSchemaVersionId,
     List<Source> sources,
     Map<String, String> renamedColumns,
-    List<String> droppedColumns) {
+    List<String> droppedColumns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExpiredKeys expiredKeys) {
   private static final int NUMERIC_BASE = 10_000;
   private static final short NUMERIC_NEGATIVE = 0x4000;
   private static final int NUMERIC_SIGN_OFFSET = 4;
@@ -41,6 +46,11 @@ public record SchemaVersionStep(
    * @param minScale the number of decimal places to which a numeric value is padded
    */
   public record Source(int index, byte @Nullable [] constant, WireType type, int minScale) {}
+
+  /** Returns whether the migration, or an earlier one, has expired {@code key}. */
+  public boolean expiresKey(RowKey key) {
+    return expiredKeys != null && expiredKeys.containsKey(key);
+  }
 
   public Change convertChange(Change change) {
     byte[] values = change.values();

@@ -88,12 +88,8 @@ public final class ScopeChecks {
    * it. An office that is invited later has announced no release, and can join only with this one.
    */
   public static void checkReleases(Connection connection, String optionName) throws SQLException {
-    List<String> names =
-        Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices(4))");
-    if (!names.isEmpty() && !SubsetStore.isInUse(connection)) {
-      throw new IllegalArgumentException(
-          "%s needs release 0.4.0 at every office, and %s may have an earlier one; upgrade or retire each, and let it connect"
-              .formatted(optionName, String.join(", ", names)));
+    if (!SubsetStore.isInUse(connection)) {
+      OfficeReleases.requireFormat4(connection, optionName);
     }
   }
 

@@ -1,6 +1,7 @@
 package org.rowship.storage.catalog;
 
 import com.google.common.primitives.Longs;
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.rowship.platform.database.Sql;
 public final class SequenceModes {
   /** Exceeds what concurrent callers can draw between reading and setting a sequence. */
   private static final long RAISE_MARGIN = 10_000;
+
+  /** Bounds a random addition to the margin, so that two restores of one backup get other keys. */
+  private static final long MAX_RANDOM_MARGIN = 1L << 33;
 
   private SequenceModes() {}
 
@@ -110,6 +114,6 @@ public final class SequenceModes {
             .map(table -> table.schemaVersion().keyColumns().get(0).name())
             .toArray(String[]::new),
         Longs.toArray(keys.values()),
-        RAISE_MARGIN);
+        RAISE_MARGIN + new SecureRandom().nextLong(MAX_RANDOM_MARGIN));
   }
 }

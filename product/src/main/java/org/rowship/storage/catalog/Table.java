@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.subset.Scope;
+import org.rowship.core.topology.TableWriters;
 
 /**
  * A replicated table.
@@ -16,7 +17,8 @@ public record Table(
     @Nullable String tokenCondition,
     boolean observesEachChange,
     WriteTraits writeTraits,
-    Scope scope) {
+    Scope scope,
+    TableWriters writers) {
   public List<Column> getScopeColumns() {
     return scope.keyIndexes().stream().map(schemaVersion.keyColumns()::get).toList();
   }

@@ -27,7 +27,7 @@ public record TableEntry(
         connection,
         """
         SELECT table_id, relation::text, token, token_condition, migration_id, restore_actions,
-          ARRAY(SELECT quote_ident((rowship.get_key_columns(relation))[key_index + 1]) FROM unnest(key_indexes) key_index)
+          ARRAY(SELECT quote_ident((rowship.get_key_columns(relation))[key_index + 1]) FROM unnest(key_indexes) key_index), writers::text
         FROM rowship.replicated_table LEFT JOIN rowship.table_scope ON scoped_table_id = table_id ORDER BY 2
         """,
         row ->
@@ -37,7 +37,8 @@ public record TableEntry(
                     row.getString(2),
                     row.getBoolean(3),
                     row.getString(4),
-                    ScopeConfig.of(Sql.getStrings(row, 7))),
+                    ScopeConfig.of(Sql.getStrings(row, 7)),
+                    WriterStore.decodeWriters(row.getString(8))),
                 row.getInt(5),
                 row.getString(6),
                 removedNames.contains(row.getString(2))));

@@ -182,13 +182,14 @@ public final class TableInstaller {
     String name = resolveName(connection, config.name());
     Sql.update(
         connection,
-        "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?, ?, ?::jsonb)",
+        "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?, ?, ?::jsonb, NULL, ?::jsonb)",
         entry.tableId(),
         name,
         config.token(),
         config.tokenCondition(),
         entry.migrationId(),
-        entry.restoreActions());
+        entry.restoreActions(),
+        WriterStore.encodeWriters(config.writers()));
     SubsetStore.insertScope(connection, entry.tableId(), name, config.scope());
     return name;
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.subset.Scope;
+import org.rowship.core.topology.TableWriters;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
 
@@ -26,7 +27,7 @@ public final class TableReader {
       SELECT t.table_id, t.relation::text, t.token, t.token_condition,
         EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = ANY (tree.members)
           AND g.tgenabled IN ('A', 'R') AND g.tgfoid::regproc::text !~ '^rowship(_shadow)?[.]'),
-        t.migration_id, %s
+        t.migration_id, t.writers::text AS writers, %s
       FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation,
         LATERAL (WITH RECURSIVE member (oid) AS (
           SELECT c.oid UNION ALL SELECT inhrelid FROM member JOIN pg_inherits ON inhparent = member.oid WHERE c.relkind = 'p')
@@ -84,20 +85,23 @@ public final class TableReader {
         TABLES,
         row -> {
           int id = row.getInt(1);
+          TableWriters writers = WriterStore.decodeWriters(row.getString("writers"));
           SchemaVersion schemaVersion =
               SchemaVersion.create(
                   id,
                   row.getInt("migration_id"),
                   row.getString(2),
                   List.copyOf(keyColumns.get(id)),
-                  List.copyOf(valueColumns.get(id)));
+                  List.copyOf(valueColumns.get(id)),
+                  writers);
           return new Table(
               schemaVersion,
               row.getBoolean(3),
               row.getString(4),
               row.getBoolean(5),
               WriteTraits.read(row),
-              scopes.getOrDefault(id, Scope.SHARED));
+              scopes.getOrDefault(id, Scope.SHARED),
+              writers);
         },
         minId,
         maxId);

@@ -34,12 +34,17 @@ public final class TableRemover {
   public static void removeTable(Connection connection, Table table) throws SQLException {
     SerialColumns.restoreColumns(connection, table.name());
     Sql.executeGenerated(connection, CLEANUP_STATEMENTS, table.id());
-    InternalWrite.setTriggerConditions(connection, table.name(), false);
+    dropStampColumns(connection, table.name());
+    Sql.call(connection, "SELECT rowship.validate_foreign_keys(?::regclass)", table.name());
+    SchemaVersionHistory.recordRemoval(connection, table.schemaVersion());
+  }
+
+  /** Also removes Rowship's condition from the replica triggers of {@code tableName}. */
+  public static void dropStampColumns(Connection connection, String tableName) throws SQLException {
+    InternalWrite.setTriggerConditions(connection, tableName, false);
     Sql.execute(
         connection,
         StampColumns.NAMES.stream()
-            .collect(Collectors.joining(", DROP ", "ALTER TABLE " + table.name() + " DROP ", "")));
-    Sql.call(connection, "SELECT rowship.validate_foreign_keys(?::regclass)", table.name());
-    SchemaVersionHistory.recordRemoval(connection, table.schemaVersion());
+            .collect(Collectors.joining(", DROP ", "ALTER TABLE " + tableName + " DROP ", "")));
   }
 }

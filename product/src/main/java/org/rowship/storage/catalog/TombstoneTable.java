@@ -79,10 +79,15 @@ public final class TombstoneTable {
    * Returns SQL for the compact key of {@code row}, which has the replicated table's key columns.
    */
   public String getCompactKey(String row) {
-    List<Column> columns = schemaVersion.keyColumns();
-    return columns.size() == 1 && columns.get(0).wireType() == WireType.INT8
-        ? "int8send(" + columns.get(0).toWire(row) + ")"
+    return hasIntegerKey()
+        ? "int8send(" + schemaVersion.keyColumns().get(0).toWire(row) + ")"
         : compactImage(schemaVersion.getKeyImage(row));
+  }
+
+  /** Returns whether each compact key is the {@code int8send} of the only key column. */
+  boolean hasIntegerKey() {
+    List<Column> columns = schemaVersion.keyColumns();
+    return columns.size() == 1 && columns.get(0).wireType() == WireType.INT8;
   }
 
   /** Returns the column count and the first column's type, and its length if it is an integer. */

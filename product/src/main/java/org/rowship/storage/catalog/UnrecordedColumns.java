@@ -122,11 +122,11 @@ final class UnrecordedColumns {
         migration == null ? VersionVector.EMPTY : migration.headVersionVector());
   }
 
-  private static List<Column> inferKeyColumns(List<Change> changes) {
+  static List<Column> inferKeyColumns(List<Change> changes) {
     return inferColumns("key_", changes.stream().map(change -> change.key().image()).toList());
   }
 
-  private static List<Column> inferValueColumns(String namePrefix, List<Change> changes) {
+  static List<Column> inferValueColumns(String namePrefix, List<Change> changes) {
     return inferColumns(
         namePrefix, changes.stream().map(Change::values).filter(Objects::nonNull).toList());
   }
@@ -156,7 +156,7 @@ final class UnrecordedColumns {
     return value == null || (Utf8.isWellFormed(value) && !Bytes.contains(value, (byte) 0));
   }
 
-  private static Column createColumn(String name, WireType type) {
+  static Column createColumn(String name, WireType type) {
     return new Column(name, type.getSqlName(), type.getSqlName(), type.getSqlName(), type);
   }
 }

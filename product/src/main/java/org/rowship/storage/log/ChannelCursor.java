@@ -1,5 +1,7 @@
 package org.rowship.storage.log;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,6 +18,11 @@ public final class ChannelCursor {
 
     /** Returns the next entries of a channel. {@code countHint} sizes a database read. */
     List<LogEntry> read(int channel, long afterPosition, int countHint) throws SQLException;
+
+    /** Like {@link #read}, but returns null where that would read the database. */
+    default @Nullable List<LogEntry> readCached(int channel, long afterPosition) {
+      return null;
+    }
   }
 
   private final Source log;
@@ -43,9 +50,14 @@ public final class ChannelCursor {
     return log.getChannelEnds().getOrDefault(channel, ChannelPosition.START);
   }
 
+  /** Returns the payload size of the entries that are not yet consumed. */
+  public long getPendingBytes() {
+    return getChannelEnd().byteTotal() - position.byteTotal();
+  }
+
   /** Returns the next entry without consuming it, or null at the end of the channel. */
   public @Nullable LogEntry peek() throws SQLException {
-    if (buffer.isEmpty() && position.position() < getChannelEnd().position()) {
+    if (buffer.isEmpty() && !isAtEnd()) {
       List<LogEntry> entries = log.read(channel, position.position(), countHint);
       countHint = entries.size() * 4 + 16;
       buffer.addAll(entries);
@@ -53,7 +65,19 @@ public final class ChannelCursor {
     return buffer.peek();
   }
 
-  /** Consumes the entry that {@link #peek()} returned. */
+  /** Like {@link #peek}, but also returns null if the entry is not in memory. */
+  public @Nullable LogEntry peekCached() {
+    if (buffer.isEmpty() && !isAtEnd()) {
+      buffer.addAll(requireNonNullElse(log.readCached(channel, position.position()), List.of()));
+    }
+    return buffer.peek();
+  }
+
+  public boolean isAtEnd() {
+    return position.position() >= getChannelEnd().position();
+  }
+
+  /** Consumes the entry that {@link #peek()} or {@link #peekCached()} returned. */
   public void advance() {
     position = buffer.remove().end();
   }

@@ -80,15 +80,20 @@ public final class ChunkReader {
   }
 
   public byte[] readRawBlock() throws SQLException {
+    return readBytes(readBlockLength());
+  }
+
+  /** The caller must then read as many bytes. */
+  public int readBlockLength() throws SQLException {
     int length = Ints.fromByteArray(readBytes(Integer.BYTES));
     if (length < 0 || length > BlockCodec.MAX_BLOCK_BYTES) {
       throw new MalformedDataException(
           "a block has " + length + " bytes, expected at most " + BlockCodec.MAX_BLOCK_BYTES);
     }
-    return readBytes(length);
+    return length;
   }
 
-  private byte[] readBytes(int length) throws SQLException {
+  public byte[] readBytes(int length) throws SQLException {
     byte[] bytes = new byte[length];
     for (int offset = 0; offset < length; ) {
       if (chunkOffset == chunk.length) {

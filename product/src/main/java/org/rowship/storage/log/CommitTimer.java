@@ -51,6 +51,10 @@ public final class CommitTimer {
     }
   }
 
+  void expediteCommits() {
+    rateLimiter.expediteTransactions(System.nanoTime());
+  }
+
   /** Records that the writer has taken requests of {@code byteCount} bytes from its queue. */
   void recordTaken(long byteCount) {
     queuedBytes.addAndGet(-byteCount);
@@ -105,6 +109,6 @@ public final class CommitTimer {
   private boolean allowsIntermediateCommit() {
     return !hasIntermediateCommit
         && parentId.getAsInt() != Office.NONE
-        && rateLimiter.getIntervalNanos() >= MIN_SPLIT_INTERVAL_NANOS;
+        && rateLimiter.getIntervalNanos(System.nanoTime()) >= MIN_SPLIT_INTERVAL_NANOS;
   }
 }

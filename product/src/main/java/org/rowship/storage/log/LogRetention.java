@@ -1,5 +1,7 @@
 package org.rowship.storage.log;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -26,6 +28,7 @@ public final class LogRetention {
   private static final int RUNS_PER_SWEEP = 15;
 
   private static final long MIN_DELETE_BYTES = 4 << 20;
+  private static final long CHANNEL_DELETE_BYTES = 100 << 10;
   private static final long MAX_DELETE_BYTES = 32 << 20;
 
   /**
@@ -48,18 +51,19 @@ public final class LogRetention {
       SELECT encoded, checksum, position FROM old
       """;
 
-  /** A time in the future comes from a wrong clock, and must not keep the later segments. */
-  private static final String LAST_EXPIRED_POSITION =
+  /**
+   * Returns each channel's last position that has expired, or that ends an oversized segment. A
+   * time in the future comes from a wrong clock, and must not keep the later segments. A position
+   * is the end of a segment, so a large one can start long before the recent bytes.
+   */
+  private static final String SWEEP_POSITIONS =
       """
-      SELECT coalesce((SELECT position - 1 FROM rowship.segment WHERE lane = ? AND position > ?
-        AND greatest(now() - logged_at, logged_at - now()) < (SELECT recent_log_age FROM rowship.retention) ORDER BY position LIMIT 1), ?)
-      """;
-
-  /** A position is the end of a segment, so a large one can start long before the recent bytes. */
-  private static final String OVERSIZED_POSITION =
-      """
-      SELECT max(position) FROM (SELECT position, parcel_id FROM rowship.segment WHERE lane = ? AND position > ? ORDER BY position LIMIT 1) s
-      WHERE position - ?::int8 * (SELECT max(part_index) FROM rowship.part p WHERE p.parcel_id = s.parcel_id) < ?
+      SELECT c.id, greatest(
+        coalesce((SELECT position - 1 FROM rowship.segment WHERE lane = c.id AND position > c.deleted_position
+          AND greatest(now() - logged_at, logged_at - now()) < (SELECT recent_log_age FROM rowship.retention) ORDER BY position LIMIT 1), c.end_position),
+        (SELECT position FROM (SELECT position, parcel_id FROM rowship.segment WHERE lane = c.id AND position > recent_start ORDER BY position LIMIT 1) s
+          WHERE position - chunk_bytes * (SELECT max(part_index) FROM rowship.part p WHERE p.parcel_id = s.parcel_id) < recent_start))
+      FROM unnest(?::int[], ?::int8[], ?::int8[]) c (id, deleted_position, end_position), (VALUES (?::int8, ?::int8)) v (recent_start, chunk_bytes)
       """;
 
   /** Runs in the transaction that deletes segments. */
@@ -84,6 +88,7 @@ public final class LogRetention {
   private final Marks marks;
   private final Listener listener;
   private final Map<Integer, Long> deletedPositions = new HashMap<>();
+  private final Map<Integer, Long> clearedPositions = new HashMap<>();
   private final IdlePeerPositions idlePositions = new IdlePeerPositions();
   private long runCount;
 
@@ -134,6 +139,14 @@ public final class LogRetention {
             "SELECT recent_log_bytes, max_log_bytes FROM rowship.retention",
             row -> new Budget(row.getLong(1), row.getLong(2)));
     boolean isSweep = ++runCount % RUNS_PER_SWEEP == 0;
+    Map<Integer, Long> sweepPositions =
+        isSweep
+            ? readSweepPositions(connection, channelEnds, logEnd - budget.recentBytes())
+            : Map.of();
+    // Positions count the bytes of all channels, so each of many has only a share of these.
+    long minBytes =
+        Longs.constrainToRange(
+            channelEnds.size() * CHANNEL_DELETE_BYTES, MIN_DELETE_BYTES, MAX_DELETE_BYTES / 2);
     for (Map.Entry<Integer, ChannelPosition> channelEnd : channelEnds.entrySet()) {
       int channel = channelEnd.getKey();
       long end = channelEnd.getValue().position();
@@ -152,39 +165,42 @@ public final class LogRetention {
               .orElse(logEnd);
       long limit = getPeerLimit(peerPositions, fullCopyPosition, logEnd, budget);
       if (isSweep) {
-        long expiredPosition =
-            Sql.queryLong(
-                connection,
-                LAST_EXPIRED_POSITION,
-                channel,
-                deletedPositions.getOrDefault(channel, 0L),
-                end);
-        long recentStart = logEnd - budget.recentBytes();
-        long oversizedPosition =
-            Sql.queryLong(
-                connection,
-                OVERSIZED_POSITION,
-                channel,
-                recentStart,
-                ChunkedPayload.CHUNK_BYTES,
-                recentStart);
-        limit =
-            Math.max(
-                limit,
-                peerPositions.stream()
-                    .reduce(Math.max(expiredPosition, oversizedPosition), Math::min));
+        long sweepPosition = sweepPositions.getOrDefault(channel, 0L);
+        limit = Math.max(limit, peerPositions.stream().reduce(sweepPosition, Math::min));
       }
       long idleLimit = Math.max(idlePositions.getMinPosition(channel), logEnd - budget.maxBytes());
       limit = Math.min(limit, Math.min(appliedPosition, idleLimit));
       Channel target = new Channel(channel, peerPositions);
-      deleteEntries(connection, target, Math.min(limit, end - 1), isSweep ? 1 : MIN_DELETE_BYTES);
-      if (isSweep && limit >= end && deletedPositions.getOrDefault(channel, 0L) == end - 1) {
+      deleteEntries(connection, target, Math.min(limit, end - 1), isSweep ? 1 : minBytes);
+      if (isSweep
+          && limit >= end
+          && deletedPositions.getOrDefault(channel, 0L) == end - 1
+          && clearedPositions.getOrDefault(channel, 0L) != end) {
         clearLastEntry(connection, target, end);
+        clearedPositions.put(channel, end);
       }
     }
     VersionVectorStore.APPLIED.compact(connection);
     VersionVectorStore.LOG_START.compact(connection);
     connection.commit();
+  }
+
+  private Map<Integer, Long> readSweepPositions(
+      Connection connection, Map<Integer, ChannelPosition> channelEnds, long recentStart)
+      throws SQLException {
+    Map<Integer, Long> positions = new HashMap<>();
+    Sql.forEachRow(
+        connection,
+        SWEEP_POSITIONS,
+        row -> positions.put(row.getInt(1), row.getLong(2)),
+        Ints.toArray(channelEnds.keySet()),
+        channelEnds.keySet().stream()
+            .mapToLong(channel -> deletedPositions.getOrDefault(channel, 0L))
+            .toArray(),
+        channelEnds.values().stream().mapToLong(ChannelPosition::position).toArray(),
+        recentStart,
+        ChunkedPayload.CHUNK_BYTES);
+    return positions;
   }
 
   /**

@@ -100,6 +100,11 @@ public final class LogWriter {
     return request.logged();
   }
 
+  /** Commits more often for a while, because a caller waits for changes that pass this office. */
+  public void expediteCommits() {
+    timer.expediteCommits();
+  }
+
   /** Runs {@code action} just before each commit, so that it can append as late as possible. */
   public void setBeforeCommit(Runnable action) {
     beforeCommit = action;
@@ -198,7 +203,7 @@ public final class LogWriter {
         if (request.sourceId() == officeId) {
           captured.add(segment.origin(), segment.counters());
         }
-        position += LogEntry.OVERHEAD_BYTES + segment.getPayloadBytes();
+        position += LogEntry.estimateStoredBytes(segment);
         ChannelPosition start = ends.getOrDefault(segment.getChannel(), ChannelPosition.START);
         ChannelPosition end =
             new ChannelPosition(

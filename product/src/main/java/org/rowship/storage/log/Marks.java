@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -57,11 +58,20 @@ public final class Marks {
     return get(peerId).versionVector().union(get(-peerId).versionVector());
   }
 
+  /** Returns the position of {@code channel} up to which {@link #getAcknowledged} covers it. */
+  public ChannelPosition getAcknowledgedPosition(int peerId, int channel) {
+    return get(peerId).getPosition(channel).selectLater(get(-peerId).getPosition(channel));
+  }
+
   /** Sets a mark that can cover less than the peer's last one. */
   public void resetMark(int peerId, Mark mark) {
     VersionVector lost = getAcknowledged(peerId).subtract(mark.versionVector());
     if (!lost.equals(get(-peerId).versionVector())) {
-      set(-peerId, Mark.START.withVersionVector(lost));
+      Map<Integer, ChannelPosition> positions = new HashMap<>(get(-peerId).positions());
+      get(peerId)
+          .positions()
+          .forEach((channel, end) -> positions.merge(channel, end, ChannelPosition::selectLater));
+      set(-peerId, new Mark(positions, lost));
     }
     set(peerId, mark);
   }

@@ -1,15 +1,11 @@
 package org.rowship.storage.log;
 
 import java.sql.SQLException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.LogCheckpoints;
 import org.rowship.core.segment.Mark;
@@ -21,25 +17,23 @@ import org.rowship.platform.task.Signal;
  * table.
  */
 public final class SegmentLog implements ChannelCursor.Source {
-  private static final int TAIL_BYTES = 2 << 20;
+  private static final int MAX_READ_BYTES = 128 << 10;
 
-  /** Entries that outlive a few young collections make each of them pause the agent for longer. */
-  private static final int MAX_TAIL_COUNT = 2000;
+  /** What the cursors of one link or of the applier may buffer, in all channels together. */
+  private static final long SUBSCRIBER_BUFFER_BYTES = 6 << 20;
 
-  private static final int READ_BYTES = 128 << 10;
+  /** The same for all subscribers. A decoded entry takes up to twice its stored size. */
+  private static final long TOTAL_BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 12;
+
+  private static final int MIN_ENTRY_BYTES = 128;
   private static final int MAX_READ_COUNT = 1000;
 
   private final SegmentStore store;
   private final List<Signal> signals = new CopyOnWriteArrayList<>();
   private final List<Signal> commitSignals = new CopyOnWriteArrayList<>();
-  private final Map<Integer, NavigableMap<Long, LogEntry>> tailByChannel = new HashMap<>();
-  private final Deque<LogEntry> tail = new ArrayDeque<>();
-
-  /** For each channel, the position after which all entries are in memory. */
-  private final Map<Integer, Long> tailStarts = new HashMap<>();
-
+  private final LogTail tail;
+  private final SharedEntries sharedEntries = new SharedEntries(this);
   private final LogCheckpoints checkpoints = new LogCheckpoints();
-  private long tailBytes;
   private volatile Map<Integer, ChannelPosition> channelEnds;
   private volatile Map<Integer, ChannelPosition> roundEnds;
   private volatile VersionVector logged;
@@ -56,19 +50,23 @@ public final class SegmentLog implements ChannelCursor.Source {
     this.logStart = logStart;
     channelEnds = Map.copyOf(store.readChannelEnds());
     roundEnds = channelEnds;
-    channelEnds.forEach((channel, end) -> tailStarts.put(channel, end.position()));
+    tail = new LogTail(channelEnds);
     VersionVector.Builder versionVector = applied.toBuilder();
     for (Map.Entry<Integer, ChannelPosition> channel : channelEnds.entrySet()) {
       long position = applierMark.getPosition(channel.getKey()).position();
       while (position < channel.getValue().position()) {
         for (LogEntry entry :
-            store.readEntries(channel.getKey(), position, MAX_READ_COUNT, TAIL_BYTES)) {
+            store.readEntries(channel.getKey(), position, MAX_READ_COUNT, LogTail.MAX_BYTES)) {
           versionVector.add(entry.segment().origin(), entry.segment().counters());
           position = entry.end().position();
         }
       }
     }
     logged = versionVector.build();
+  }
+
+  public SharedEntries getSharedEntries() {
+    return sharedEntries;
   }
 
   public SegmentStore getStore() {
@@ -94,6 +92,14 @@ public final class SegmentLog implements ChannelCursor.Source {
    */
   public Mark skipKnownEntries(Mark mark) {
     return checkpoints.advanceMark(mark);
+  }
+
+  /**
+   * Advances {@code start} over entries that have none of {@code ids}. A search for recent changes
+   * then reads few entries, even if its peer has been away for long.
+   */
+  public Mark skipEntriesWithout(VersionVector ids, Mark start) {
+    return skipKnownEntries(start.withVersionVector(getLogged().subtract(ids)));
   }
 
   synchronized void addCheckpoint() {
@@ -135,23 +141,8 @@ public final class SegmentLog implements ChannelCursor.Source {
   void publish(List<LogEntry> entries, VersionVector addition) {
     synchronized (this) {
       Map<Integer, ChannelPosition> ends = new HashMap<>(channelEnds);
-      for (LogEntry entry : entries) {
-        int channel = entry.segment().getChannel();
-        tailByChannel
-            .computeIfAbsent(channel, key -> new TreeMap<>())
-            .put(entry.end().position(), entry);
-        tail.add(entry);
-        tailBytes += entry.getMemoryBytes();
-        ends.put(channel, entry.end());
-      }
-      while (tailBytes > TAIL_BYTES || tail.size() > MAX_TAIL_COUNT) {
-        LogEntry evicted = tail.remove();
-        tailBytes -= evicted.getMemoryBytes();
-        tailByChannel
-            .getOrDefault(evicted.segment().getChannel(), new TreeMap<>())
-            .pollFirstEntry();
-        tailStarts.put(evicted.segment().getChannel(), evicted.end().position());
-      }
+      entries.forEach(entry -> ends.put(entry.segment().getChannel(), entry.end()));
+      tail.addEntries(entries);
       logged = logged.union(addition);
       channelEnds = ends;
     }
@@ -168,27 +159,33 @@ public final class SegmentLog implements ChannelCursor.Source {
 
   @Override
   public List<LogEntry> read(int channel, long afterPosition, int countHint) throws SQLException {
-    synchronized (this) {
-      if (afterPosition >= tailStarts.getOrDefault(channel, 0L)) {
-        List<LogEntry> entries = new ArrayList<>();
-        int byteCount = 0;
-        for (LogEntry entry :
-            tailByChannel
-                .getOrDefault(channel, new TreeMap<>())
-                .tailMap(afterPosition, false)
-                .values()) {
-          entries.add(entry);
-          byteCount += entry.getMemoryBytes();
-          if (byteCount > READ_BYTES) {
-            break;
-          }
-        }
-        return entries;
-      }
+    List<LogEntry> cached = readCached(channel, afterPosition);
+    if (cached != null) {
+      return cached;
     }
+    int maxBytes = getReadBytes();
+    return readStored(
+        channel, afterPosition, Math.min(countHint, 1 + maxBytes / MIN_ENTRY_BYTES), maxBytes);
+  }
+
+  /** Each subscriber has a cursor in each channel, which keeps what it has read. */
+  private int getReadBytes() {
+    long subscriberBytes =
+        Math.min(SUBSCRIBER_BUFFER_BYTES, TOTAL_BUFFER_BYTES / Math.max(1, signals.size()));
+    return (int) Math.min(MAX_READ_BYTES, 1 + subscriberBytes / Math.max(1, channelEnds.size()));
+  }
+
+  @Override
+  public @Nullable List<LogEntry> readCached(int channel, long afterPosition) {
     long endPosition = channelEnds.getOrDefault(channel, ChannelPosition.START).position();
-    List<LogEntry> entries =
-        store.readEntries(channel, afterPosition, Math.min(MAX_READ_COUNT, countHint), READ_BYTES);
+    return tail.readEntries(channel, afterPosition, endPosition, getReadBytes());
+  }
+
+  /** Like {@link SegmentStore#readEntries}, without the entries that are not yet published. */
+  List<LogEntry> readStored(int channel, long afterPosition, int maxCount, int maxBytes)
+      throws SQLException {
+    long endPosition = channelEnds.getOrDefault(channel, ChannelPosition.START).position();
+    List<LogEntry> entries = store.readEntries(channel, afterPosition, maxCount, maxBytes);
     entries.removeIf(entry -> entry.end().position() > endPosition);
     return entries;
   }

@@ -37,6 +37,7 @@ public final class ChangeRelation {
 
   private final List<Change> changes;
   private final List<String> names = new ArrayList<>();
+  private final List<String> definitions = new ArrayList<>();
   private final List<Object> parameters = new ArrayList<>();
 
   public ChangeRelation(List<Change> changes) {
@@ -132,6 +133,11 @@ public final class ChangeRelation {
         .formatted(toSql(), sideTable, condition);
   }
 
+  /** Returns the column definition list of a function that returns a row of this relation. */
+  String formatColumnDefinitions() {
+    return String.join(", ", definitions);
+  }
+
   public Object[] getParameters() {
     return parameters.toArray();
   }
@@ -185,6 +191,7 @@ public final class ChangeRelation {
 
   private BinaryArray addColumn(String name, BinaryArray array) {
     names.add(name);
+    definitions.add(name + " pg_catalog." + array.getElementType().getSqlName());
     parameters.add(array);
     return array;
   }

@@ -79,6 +79,11 @@ public final class ComparisonRequests {
     insertRequests(connection, sourceId, VersionVectorStore.encode(changeIds), null);
   }
 
+  /** Returns whether anti-entropy has ever repaired a row of this database. */
+  public static boolean hasRepairedRows(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT repaired_row_count > 0 FROM rowship.anti_entropy");
+  }
+
   /** Returns the change IDs that may name different changes here and at a neighbor. */
   public static VersionVector readUnproven(Connection connection) throws SQLException {
     return readUnion(connection, "unproven", "true");

@@ -16,8 +16,9 @@ import org.rowship.storage.catalog.DiscardedColumns;
 import org.rowship.storage.catalog.SchemaVersion;
 
 /**
- * Keeps the values of dropped columns and removed tables that arrive after their migration. The
- * origin's parent and the head office save them, since the origin may be retired or lose its disk.
+ * Keeps the values of dropped columns, removed tables and expired partitions that arrive after
+ * their migration. The origin's parent and the head office save them, since the origin may be
+ * retired or lose its disk.
  */
 public final class LateValues {
   private static final String ORIGIN_OFFICE_IDS =
@@ -51,12 +52,14 @@ public final class LateValues {
   public void saveValues() throws SQLException {
     for (Map.Entry<DiscardedColumns, List<Change>> group : changesByColumns.entrySet()) {
       Sql.execute(connection.get(), "SET LOCAL session_replication_role = origin");
-      insertEntries(group.getKey(), group.getValue());
+      insertEntries(connection.get(), group.getKey(), group.getValue());
       Sql.execute(connection.get(), "SET LOCAL session_replication_role = replica");
     }
   }
 
-  private void insertEntries(DiscardedColumns discarded, List<Change> changes) throws SQLException {
+  /** Saves the discarded values of {@code changes}, which have one schema version. */
+  public static void insertEntries(
+      Connection connection, DiscardedColumns discarded, List<Change> changes) throws SQLException {
     SchemaVersion table =
         new SchemaVersion(
             changes.get(0).schemaVersionId(),
@@ -82,7 +85,7 @@ public final class LateValues {
             .withStamp()
             .withNumber("is_delete", WireType.INT4, change -> change.isDelete() ? 1 : 0);
     DiscardedEntries.insertChangedEntries(
-        connection.get(),
+        connection,
         discarded.migrationVersion(),
         table,
         "SELECT %s, CASE WHEN is_delete = 1 THEN 'null' ELSE (SELECT to_jsonb(v.*) FROM (SELECT %s) v) END, edited_at, origin FROM %s WHERE %s"

@@ -24,7 +24,8 @@ import org.rowship.storage.catalog.Table;
 /**
  * Consecutive writes of distinct keys, as one statement with a data-modifying CTE for each table
  * and operation. PostgreSQL runs a CTE only as far as its result is read, so the main query decides
- * the order of the rows, and with it the order of their triggers.
+ * the order of the rows, and with it the order of their triggers. Only {@link QueuedUpdates} can
+ * repeat a key.
  */
 public final class RowRun {
   /** Each step reads its CTE's result from the start, so their total time is quadratic. */
@@ -44,7 +45,7 @@ public final class RowRun {
     RowWrite last = steps.isEmpty() ? null : steps.get(steps.size() - 1).get(0);
     boolean startsStep = last == null || !last.hasStatementOf(write);
     if ((last != null && startsStep && !canFollow(last.table(), write.table()))
-        || !keys.add(write.change().key())) {
+        || (!keys.add(write.change().key()) && !isQueued(write))) {
       return false;
     }
     if (startsStep) {
@@ -89,9 +90,15 @@ public final class RowRun {
     int index = 0;
     for (List<Change> changes : changesByStatement.values()) {
       RowWrite statement = statements.get(index);
-      ChangeRelation relation =
-          new RowStore(connection, statement.table().schemaVersion())
-              .createRowRelation(changes, arrivals);
+      ChangeRelation relation = null;
+      if (isQueued(statement)) {
+        parameters.add(new QueuedUpdates(connection, statement.table(), changes).prepare(arrivals));
+      } else {
+        relation =
+            new RowStore(connection, statement.table().schemaVersion())
+                .createRowRelation(changes, arrivals);
+        Collections.addAll(parameters, relation.getParameters());
+      }
       definitions.add(
           "w%s AS (%s RETURNING 1)"
               .formatted(
@@ -100,7 +107,6 @@ public final class RowRun {
                       .getWrite(statement.operation(), relation)));
       reads.append(
           " WHEN %1$s THEN (SELECT true FROM w%1$s OFFSET row_offset LIMIT 1)".formatted(index++));
-      Collections.addAll(parameters, relation.getParameters());
     }
     Collections.addAll(parameters, statementIndexes, offsets);
     String query =
@@ -114,6 +120,10 @@ public final class RowRun {
         != steps.size()) {
       throw RowWrite.createSkipException(getWrites());
     }
+  }
+
+  private static boolean isQueued(RowWrite write) {
+    return write.operation() == RowWrite.Operation.QUEUED_UPDATE;
   }
 
   /**

@@ -83,6 +83,20 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
         condition + uniqueCondition);
   }
 
+  /** Returns an update of the rows that are their changes' bases and keep their unique values. */
+  String getSuccessorUpdate(String source) {
+    Map<String, String> assignments = getUpdateAssignments(true);
+    String keepsUniqueValues = uniqueColumns.removeAssignments(assignments);
+    return "UPDATE %s t SET %s FROM %s WHERE %s AND %s AND %s"
+        .formatted(
+            schemaVersion.tableName(),
+            joinAssignments(assignments),
+            source,
+            getKeyMatch(),
+            RowStore.IS_BASE,
+            keepsUniqueValues);
+  }
+
   String getDelete(ChangeRelation relation, String condition) {
     return selectWritten(
         "DELETE FROM " + schemaVersion.tableName() + " t USING ", relation, condition);
@@ -95,6 +109,7 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
         " WHERE " + KeyProbe.forWireKey(schemaVersion).getCondition(relation != null);
     return switch (operation) {
       case INSERT -> getInsert(relation);
+      case QUEUED_UPDATE -> QueuedUpdates.INSERT;
       case DELETE -> "DELETE FROM " + table + formatSource(" USING ", relation) + condition;
       case UPDATE, UPDATE_UNIQUE ->
           "UPDATE "
@@ -112,6 +127,10 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
 
   private Map<String, String> getUpdateAssignments(boolean assignsUniqueColumns) {
     Map<String, String> assignments = getAssignments();
+    for (int index = 0; index < schemaVersion.valueColumns().size(); index++) {
+      Column column = schemaVersion.valueColumns().get(index);
+      assignments.put(column.getQuotedName(), column.fromWireUnlessStored("u.v" + index, "t"));
+    }
     if (keepsEpoch) {
       assignments.remove("_token_epoch");
     }

@@ -27,8 +27,7 @@ import org.rowship.storage.catalog.Table;
  * changes it skipped.
  */
 public final class RowStore {
-  private static final String IS_BASE =
-      "t._origin = u.base_origin AND t._origin_counter = u.base_counter";
+  static final String IS_BASE = "t._origin = u.base_origin AND t._origin_counter = u.base_counter";
 
   /** A stored row, with its unique columns as from {@link UniqueColumns#projectImage}. */
   public record LockedRow(ChangeId id, ByteBuffer uniqueImage) {}

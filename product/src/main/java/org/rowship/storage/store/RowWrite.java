@@ -14,7 +14,9 @@ public record RowWrite(Table table, Change change, Operation operation) {
     /** Changes none of the {@link UniqueColumns}. */
     UPDATE,
     UPDATE_UNIQUE,
-    DELETE
+    DELETE,
+    /** One of the {@link QueuedUpdates}, whose key can repeat and need not be locked. */
+    QUEUED_UPDATE
   }
 
   /** Returns whether both need the same INSERT, UPDATE or DELETE. */

@@ -16,6 +16,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.KindColumns;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.UnchangedColumns;
 
 /**
  * Reads a stored row, tombstone or loser as a {@link Change}. Each is selected as one binary record
@@ -121,18 +122,24 @@ public final class StoredChanges {
   public static Change decodeColumns(byte[][] columns) {
     ChangeId id = new ChangeId(Longs.fromByteArray(columns[0]), Longs.fromByteArray(columns[1]));
     int tokenHolderColumn = Ints.fromByteArray(columns[5]);
+    long tokenEpochColumn = Longs.fromByteArray(columns[4]);
+    byte[] values = columns[11];
     Stamp stamp =
         new Stamp(
             id,
             Longs.fromByteArray(columns[2]),
             Longs.fromByteArray(columns[3]),
             KindColumns.removeFlags(tokenHolderColumn),
-            Longs.fromByteArray(columns[4]));
+            values == null ? tokenEpochColumn : UnchangedColumns.removeMask(tokenEpochColumn));
     ChangeId base = new ChangeId(Longs.fromByteArray(columns[7]), Longs.fromByteArray(columns[8]));
     RowKey key = new RowKey(Ints.fromByteArray(columns[6]), requireNonNull(columns[10]));
-    return KindColumns.applyFlags(
-        new Change(key, Ints.fromByteArray(columns[9]), columns[11], stamp, base),
-        tokenHolderColumn);
+    Change change =
+        KindColumns.applyFlags(
+            new Change(key, Ints.fromByteArray(columns[9]), values, stamp, base),
+            tokenHolderColumn);
+    return values == null || stamp.tokenEpoch() == tokenEpochColumn
+        ? change
+        : change.withUnchangedColumns(UnchangedColumns.readMask(tokenEpochColumn, values));
   }
 
   private static String getRecordWithNewKey(String schemaVersionId, String values) {

@@ -3,11 +3,21 @@ package org.rowship.app.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 class ErrorHandlerTest {
+  @Test
+  void explainsALostConnection() {
+    assertThat(
+            ErrorHandler.describeError(
+                new SQLException("This connection has been closed.", "08003")))
+        .startsWith("the connection to the database was lost (This connection has been closed.)")
+        .endsWith("repeat it");
+  }
+
   @Test
   void omitsTheStackOfAServerError() {
     PSQLException failure =

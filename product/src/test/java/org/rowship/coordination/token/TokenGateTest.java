@@ -176,7 +176,7 @@ class TokenGateTest {
           running.clear();
           scheduler = startScheduler(scheduler.getMark(), nowNanos);
         }
-        running.addAll(scheduler.scheduleBatches(applied, nowNanos));
+        scheduler.scheduleBatches(applied, nowNanos, running::add);
         while (!running.isEmpty() && random.nextInt(4) > 0) {
           ScheduledBatch batch = running.remove();
           boolean commits =

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.ImmutableIntArray;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.core.Samples;
 import org.rowship.core.change.Change;
@@ -33,9 +35,16 @@ class CodecTest {
   void blocksRoundTrip() {
     for (int count : new int[] {0, 1, 2, 3, 10, 100, 500}) {
       List<Change> changes = Samples.createChanges(random, count);
-      assertThat(BlockCodec.decode(BlockCodec.encode(changes)))
-          .usingRecursiveComparison()
-          .isEqualTo(changes);
+      byte[] block = BlockCodec.encode(changes);
+      PackedBlock packed = BlockCodec.parse(block, BlockCodec.MAX_BLOCK_BYTES).packChanges();
+      assertThat(BlockCodec.decode(block)).usingRecursiveComparison().isEqualTo(changes);
+      assertThat(List.copyOf(packed.getChanges())).usingRecursiveComparison().isEqualTo(changes);
+      assertThat(packed.getKeyChanges())
+          .isEqualTo(
+              changes.stream()
+                  .map(change -> Change.ofKey(change.key(), change.schemaVersionId()))
+                  .toList());
+      assertThat(packed.getStamps()).isEqualTo(changes.stream().map(Change::stamp).toList());
     }
   }
 
@@ -75,17 +84,38 @@ class CodecTest {
   }
 
   @Test
-  void streamWithAnOversizedFrameOrWindowIsRefused() {
-    for (int windowLog : new int[] {15, 27}) {
-      ByteBuffer frame = ByteBuffer.allocate(1000).put((byte) 127);
-      try (ZstdCompressCtx context = new ZstdCompressCtx().setWindowLog(windowLog);
-          FrameDecompressor decompressor = new FrameDecompressor()) {
-        context.compressByteBufferStream(
-            frame, ByteBuffer.allocate(windowLog == 15 ? 30_000 : 10), EndDirective.FLUSH);
-        assertThatThrownBy(
-                () -> decompressor.decompressFrame(Arrays.copyOf(frame.array(), frame.position())))
-            .isInstanceOf(MalformedDataException.class);
+  void thinLinkCompressesLargeFramesWithALongerWindow() {
+    try (FrameCompressor compressor = new FrameCompressor();
+        FrameDecompressor decompressor = new FrameDecompressor()) {
+      for (int size : new int[] {300, (24 << 10) + 1, 50_000, 4 << 20, (4 << 20) + 1, 2}) {
+        byte[] plain = new byte[size];
+        random.nextBytes(plain);
+        plain[0] = 1;
+        for (byte[] frame :
+            List.of(
+                compressor.compressForThinLink(plain, ImmutableIntArray.of(1, 1, size / 2)),
+                compressor.compressFrame(plain))) {
+          assertThat(decompressor.decompressFrame(frame)).isEqualTo(plain);
+        }
+        byte[] repeated = compressor.compressForThinLink(plain, ImmutableIntArray.of());
+        assertThat(decompressor.decompressFrame(repeated)).isEqualTo(plain);
+        if (size == 50_000) {
+          assertThat(repeated).hasSizeLessThan(size / 100);
+        }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127, 15, 30000", "127, 27, 10", "126, 17, 4194305", "126, 27, 10"})
+  void streamWithAnOversizedFrameOrWindowIsRefused(byte type, int windowLog, int plainBytes) {
+    ByteBuffer frame = ByteBuffer.allocate(1000).put(type);
+    try (ZstdCompressCtx context = new ZstdCompressCtx().setWindowLog(windowLog);
+        FrameDecompressor decompressor = new FrameDecompressor()) {
+      context.compressByteBufferStream(frame, ByteBuffer.allocate(plainBytes), EndDirective.FLUSH);
+      assertThatThrownBy(
+              () -> decompressor.decompressFrame(Arrays.copyOf(frame.array(), frame.position())))
+          .isInstanceOf(MalformedDataException.class);
     }
   }
 

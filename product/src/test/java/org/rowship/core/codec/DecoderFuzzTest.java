@@ -23,6 +23,7 @@ import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.FrameCompressor;
 import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.History;
+import org.rowship.core.shipping.MarkerDigest;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.core.version.ChangeId;
@@ -171,7 +172,8 @@ class DecoderFuzzTest {
             List.of(new History.Sample(new ChangeId(Samples.ORIGIN, 1), random.nextLong())),
             List.of(3),
             Samples.createVersionVector(random),
-            Samples.createVersionVector(random));
+            Samples.createVersionVector(random),
+            Map.of(3, new MarkerDigest(2, random.nextLong())));
     return new Message.Hello(Samples.ORIGIN, true, VersionVector.EMPTY, Map.of(), history);
   }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.route.RouteSelector.Offer;
 import org.rowship.core.topology.FallbackRow;
@@ -96,6 +97,23 @@ class RouteSelectorTest {
     offers.remove(PARENT_ID);
     assertThat(measureSwitch(FALLBACK_ID)).isEqualTo(RouteDelays.DEFAULT.failback());
     assertThat(selector.getPath()).isEmpty();
+  }
+
+  @Test
+  void officeUsesARootThatRanksAfterItOnlyUntilItHasRows() {
+    topology =
+        topology.withOffices(
+            Stream.concat(
+                    topology.offices().stream(),
+                    Stream.of(new Office(5, "last", PARENT_ID, null, false)))
+                .toList());
+    hasRows = false;
+    offers.remove(PARENT_ID);
+    offerPath(FALLBACK_ID, 5);
+    assertThat(measureSwitch(FALLBACK_ID)).isEqualTo(RouteDelays.DEFAULT.failback());
+    hasRows = true;
+    assertThat(measureSwitch(PARENT_ID)).isEqualTo(RouteDelays.DEFAULT.failover());
+    assertThat(selector.getPath()).containsExactly(OFFICE_ID);
   }
 
   @Test

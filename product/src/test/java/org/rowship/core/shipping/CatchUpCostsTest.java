@@ -28,8 +28,27 @@ class CatchUpCostsTest {
       double mbitPerSecond,
       boolean canExchange,
       boolean expected) {
-    CatchUpCosts costs = new CatchUpCosts(changeCount, changeCount * 30, mbitPerSecond * 1e6 / 8);
+    CatchUpCosts costs =
+        new CatchUpCosts(changeCount, changeCount * 30, mbitPerSecond * 1e6 / 8, 1);
     assertThat(costs.isReplayTooSlow() && costs.isSnapshotMuchFaster(tableRowCount, canExchange))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // Each row has changed once.
+    "12000000, 0.03, 10, false",
+    "12000000, 0.06, 10, false",
+    // A day of 3,000 edits/s.
+    "260000000, 0.06, 10, true",
+    // The link and the depot have little to do, but the sender would filter for minutes.
+    "260000000, 0.001, 1000, true"
+  })
+  void countsOnlyTheHeldRowsOfAPartialOffice(
+      long changeCount, double heldShare, double mbitPerSecond, boolean expected) {
+    CatchUpCosts costs =
+        new CatchUpCosts(changeCount, changeCount * 55, mbitPerSecond * 1e6 / 8, heldShare);
+    assertThat(costs.isReplayTooSlow() && costs.isSnapshotMuchFaster(12_000_000, true))
         .isEqualTo(expected);
   }
 }

@@ -12,11 +12,11 @@ import org.rowship.core.codec.MalformedDataException;
 
 /** Drives the window with an endless backlog over a modelled link. */
 class SendWindowTest {
-  private static final int FRAME_BYTES = 16 << 10;
   private static final long SECOND = 1_000_000_000L;
 
   private final SendWindow window = new SendWindow();
   private final Deque<Acknowledgement> acknowledgements = new ArrayDeque<>();
+  private int frameBytes = 16 << 10;
   private long nowNanos;
   private long linkFreeAtNanos;
   private long handlingNanos;
@@ -33,7 +33,42 @@ class SendWindowTest {
     assertThat(result.utilization()).isGreaterThan(0.85);
     assertThat(result.meanQueueSeconds())
         .isLessThan(
-            0.05 + 0.4 * roundTripMillis / 1e3 + 3 * FRAME_BYTES * 8 / (mbitPerSecond * 1e6));
+            0.05 + 0.4 * roundTripMillis / 1e3 + 3 * frameBytes * 8 / (mbitPerSecond * 1e6));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 300, 1", "10, 16, 1", "10, 600, 5", "100, 200, 3"})
+  void longLinkIsFullAfterFewRoundTrips(double mbitPerSecond, int roundTripMillis, int seconds) {
+    runLink(mbitPerSecond, roundTripMillis, seconds);
+    assertThat(runLink(mbitPerSecond, roundTripMillis, 3).utilization()).isGreaterThan(0.9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5, 600", "1, 600", "1, 300", "2, 300", "10, 40"})
+  void framesAsLargeAsTheRoundTripsBytesFillTheLink(double mbitPerSecond, int roundTripMillis) {
+    frameBytes = 45_000;
+    window.recordSend(100, 0);
+    nowNanos = roundTripMillis * 1_000_000L;
+    window.recordAcknowledgement(1, 0, nowNanos);
+    runLink(mbitPerSecond, roundTripMillis, 10);
+    assertThat(runLink(mbitPerSecond, roundTripMillis, 15).utilization()).isGreaterThan(0.9);
+  }
+
+  @Test
+  void arrivedFramesLeaveTheWindowUntilThePeerHasTooManyUnlogged() {
+    int frameCount = 0;
+    for (; window.hasRoomForBacklog() && frameCount < 100; frameCount++) {
+      window.recordSend(frameBytes, nowNanos);
+      nowNanos += SECOND / 100;
+      window.recordArrival(frameCount + 1, 0, nowNanos);
+    }
+    assertThat(frameCount * frameBytes).isBetween(96 << 10, 256 << 10);
+    assertThat(window.getAcknowledgedFrameCount()).isZero();
+
+    window.recordAcknowledgement(2, SECOND, nowNanos);
+    assertThat(window.getAcknowledgedFrameCount()).isEqualTo(2);
+    assertThat(window.getSentFrameCount()).isEqualTo(frameCount);
+    assertThat(window.hasRoomForBacklog()).isTrue();
   }
 
   @Test
@@ -67,6 +102,27 @@ class SendWindowTest {
     assertThat(openCount).isGreaterThan(roundTripCount * 9 / 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, false", "200, true", "400, true"})
+  void peerQueueLetsLiveTrafficKeepItsRateAtASlowPeer(int handlingMillis, boolean hasPeerQueue) {
+    long handling = handlingMillis * 1_000_000L;
+    int unsentCount = 0;
+    for (; nowNanos < 20 * SECOND; nowNanos += SECOND / 100) {
+      while (!acknowledgements.isEmpty() && acknowledgements.element().arrivalNanos() <= nowNanos) {
+        acknowledgements.remove();
+        window.recordAcknowledgement(window.getAcknowledgedFrameCount() + 1, handling, nowNanos);
+      }
+      for (unsentCount++;
+          unsentCount > 0 && window.hasRoom(window.getPeerQueueBytes() + (128 << 10));
+          unsentCount--) {
+        window.recordSend(frameBytes, nowNanos);
+        acknowledgements.add(new Acknowledgement(nowNanos + SECOND / 50 + handling, handling));
+      }
+    }
+    assertThat(unsentCount).isZero();
+    assertThat(window.getPeerQueueBytes() > 0).isEqualTo(hasPeerQueue);
+  }
+
   @Test
   void acknowledgementOfUnsentFramesIsRefused() {
     window.recordSend(10, 0);
@@ -75,12 +131,12 @@ class SendWindowTest {
   }
 
   private Result runLink(double mbitPerSecond, int roundTripMillis, int seconds) {
-    long frameNanos = (long) (FRAME_BYTES * 8e3 / mbitPerSecond);
+    long frameNanos = (long) (frameBytes * 8e3 / mbitPerSecond);
     long frameCount = 0;
     double queueNanos = 0;
     for (long endNanos = nowNanos + seconds * SECOND; nowNanos < endNanos; ) {
       while (window.hasRoomForBacklog()) {
-        window.recordSend(FRAME_BYTES, nowNanos);
+        window.recordSend(frameBytes, nowNanos);
         queueNanos += Math.max(0, linkFreeAtNanos - nowNanos);
         linkFreeAtNanos = Math.max(linkFreeAtNanos, nowNanos) + frameNanos;
         acknowledgements.add(

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.Json;
@@ -53,6 +55,35 @@ class PromotionsTest {
     assertThat(promoted.getActiveOffices()).containsExactly(HUB_2.withParent(Office.NONE));
     assertThat(promoted.getParentId(1)).isEqualTo(3);
     assertThat(listOf(commit(FIRST)).applyToTopology(promoted)).isEqualTo(promoted);
+  }
+
+  @Test
+  void destroyedOfficeKeepsItsSubscription() {
+    Subscription subscription = Subscription.of(List.of("10"));
+    Topology tree = new Topology(List.of(HEAD, HUB_1, HUB_2.withSubscription(subscription)));
+    Promotion promotion = commit(Promotions.NONE.createAttempt(HUB_1, 1, Set.of(1, 3), 0));
+
+    assertThat(listOf(promotion).applyToTopology(tree).findOffice(3))
+        .isEqualTo(new Office(3, "hub-2", 2, "hub-2:1", true, subscription));
+  }
+
+  @Test
+  void refusedHubTakesNoLateEditsOfTheOldHeadOffice() {
+    List<OfficeRow> rows =
+        Stream.of(
+                new Office(1, "head", 2, "head:1", true),
+                HUB_1.withParent(Office.NONE),
+                HUB_2.withParent(2))
+            .map(office -> new OfficeRow(office, 2L << 48, office.id(), false))
+            .toList();
+    MembershipState hub = new MembershipState(3, TREE, MembershipState.Saved.EMPTY);
+    hub.setStoredRows(rows, VersionVector.EMPTY, id -> VersionVector.EMPTY);
+    assertThat(hub.decideAdmission(getKey(HEAD), /* isDialed= */ false))
+        .isInstanceOf(Admission.LateEdits.class);
+
+    hub.recordRefusal(getKey(HUB_1), CloseReason.ofRetirement(HUB_2));
+    assertThat(hub.decideAdmission(getKey(HEAD), /* isDialed= */ false))
+        .isInstanceOf(Admission.Refused.class);
   }
 
   @Test

@@ -31,6 +31,7 @@ public final class FakeReplication implements Replication {
   public volatile List<Integer> unmergedNeighborIds = List.of();
   public volatile List<ChannelStatus> blockedChannels = List.of();
   public final Map<Integer, Long> backlogRowsByPeer = new ConcurrentHashMap<>();
+  public final Map<Integer, Long> sentRowsBySaturatedPeer = new ConcurrentHashMap<>();
 
   private final int officeId;
   private final Topology topology;
@@ -115,12 +116,13 @@ public final class FakeReplication implements Replication {
         .toList();
   }
 
-  /** Each backlog has 40 bytes a row. */
+  /** Each backlog has 40 bytes a row, and a sent row takes 25. */
   @Override
   public List<PeerStatus> getPeerStatuses() {
     List<PeerStatus> peers = new ArrayList<>();
     for (int peerId : topology.getNeighborIds(officeId)) {
       long rows = backlogRowsByPeer.getOrDefault(peerId, 0L);
+      long sentRows = sentRowsBySaturatedPeer.getOrDefault(peerId, 0L);
       boolean connected = network.isReachable(officeId) && network.isReachable(peerId);
       Instant now = Instant.now();
       peers.add(
@@ -132,10 +134,11 @@ public final class FakeReplication implements Replication {
               rows,
               rows * 40,
               now.minus(backlogAge),
+              sentRows,
+              sentRows * 25,
               0,
               0,
-              0,
-              0,
+              sentRows > 0,
               null,
               List.of()));
     }

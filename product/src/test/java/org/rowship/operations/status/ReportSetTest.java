@@ -22,6 +22,7 @@ class ReportSetTest {
             0,
             null,
             null,
+            null,
             unansweredMillis);
     ReportSet reports =
         new ReportSet(

@@ -121,6 +121,24 @@ class TreeAnalyzerTest {
   }
 
   @Test
+  void namesALinkThatIsTooSlowForTheEditRate() throws InterruptedException {
+    FakeReplication hub = offices.get(HUB_2);
+    hub.backlogAge = Duration.ofSeconds(10);
+    for (long second = 1; second <= 31; second++) {
+      hub.backlogRowsByPeer.put(DEPOT_2, 1000 * second);
+      hub.sentRowsBySaturatedPeer.put(DEPOT_2, 2000 * second);
+      advanceSeconds(1);
+    }
+    assertThat(listProblems(DEPOT_2))
+        .singleElement()
+        .asString()
+        .contains(
+            "the link from hub-2 is too slow: it carries 0.40 Mbit/s, but 3,000 changes/s need about 0.60",
+            "give the link more bandwidth");
+    assertThat(listProblems(HUB_2)).isEmpty();
+  }
+
+  @Test
   void estimatesApplyLimitedBacklog() throws InterruptedException {
     offices.get(DEPOT_2).logged = createChanges(1, 1000);
     advanceSeconds(4);

@@ -10,6 +10,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,12 +50,46 @@ class AdminServerTest {
   }
 
   @Test
+  void servesAConcurrentRequestAndRenewalForEachOf250Offices() throws Exception {
+    int callCount = 500;
+    CountDownLatch arrivals = new CountDownLatch(callCount);
+    server.register(
+        ECHO,
+        text -> {
+          arrivals.countDown();
+          arrivals.await();
+          return text;
+        });
+    ExecutorService callers = Executors.newCachedThreadPool();
+    try {
+      Callable<String> call = () -> client.call(ECHO, "a", Duration.ofMinutes(1));
+      for (Future<String> result : callers.invokeAll(Collections.nCopies(callCount, call))) {
+        assertThat(result.get()).isEqualTo("a");
+      }
+    } finally {
+      callers.shutdownNow();
+    }
+  }
+
+  @Test
   void reportsWhySessionEndpointIsMissing() throws Exception {
     server.register(ECHO, text -> text).close();
     server.setUnavailableCause("the database is down");
     assertThatThrownBy(() -> client.call(ECHO, ""))
         .isInstanceOfSatisfying(AdminException.class, e -> assertThat(e.isUnavailable()).isTrue())
         .hasMessage("the database is down");
+  }
+
+  @Test
+  void reportsASessionThatEndsDuringARequestAsUnavailable() {
+    server.register(
+        ECHO,
+        text -> {
+          throw new SQLException("This connection has been closed.", "08003");
+        });
+    assertThatThrownBy(() -> client.call(ECHO, ""))
+        .isInstanceOfSatisfying(AdminException.class, e -> assertThat(e.isUnavailable()).isTrue())
+        .hasMessageContaining("the agent has lost its database session");
   }
 
   @Test

@@ -79,6 +79,9 @@ class NetworkConfigTest {
           "tables:/  a: {token: null}"                       | line 4: 'token' of table 'a' has no value
           "tables:/  a: {token: true, token_condition: ' '}" | line 4: 'token_condition' of table 'a' has no value
           "tables:/  a: {token_condition: x}"                | line 4: 'token_condition' of table 'a' requires
+          "tables:/  a:/    writers: [haed]"                 | line 5: the writer 'haed' is no office; the offices are [head]
+          "tables:/  a: {writers: []}"                       | line 4: the list of writers is empty
+          "tables:/  a: {writers: head}"                     | line 4: 'writers' of table 'a' must be a list
           "  a: {id: 2]"                                     | line 3: invalid YAML
           """)
   void refusesWithLineAndCause(String lines, String expectedMessage) {

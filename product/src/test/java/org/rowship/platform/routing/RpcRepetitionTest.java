@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +29,6 @@ class RpcRepetitionTest {
   private final Map<String, Router.Handler> handlers = new ConcurrentHashMap<>();
   private final AtomicInteger runCount = new AtomicInteger();
   private final Semaphore handlerPermits = new Semaphore(1);
-  private volatile Map<Integer, Integer> detours = Map.of();
   private final AtomicLong nowNanos = new AtomicLong();
   private final Rpc client = createRpc(1);
 
@@ -37,52 +38,85 @@ class RpcRepetitionTest {
   }
 
   @Test
-  void lostRequestIsRepeatedOnlyAfterAChangeOfTheRoute() throws Exception {
+  void lostRequestIsRepeated() throws Exception {
     CompletableFuture<Integer> call = startServerAndCall();
     takeDelivery();
-    runIntervals(8);
-    assertThat(deliveries).isEmpty();
-    switchRoute();
-    takeDelivery().run();
-    takeDelivery().run();
+    exchangeInquiry();
+    deliverMessages(2);
     assertThat(call).isCompletedWithValue(1);
   }
 
   @Test
   void lostResponseIsSentAgainWithoutASecondRun() throws Exception {
     CompletableFuture<Integer> call = startServerAndCall();
-    takeDelivery().run();
+    deliverMessages(1);
     takeDelivery();
-    switchRoute();
-    takeDelivery().run();
-    takeDelivery().run();
+    // The handler's thread records the response after it has sent it.
+    do {
+      exchangeInquiry();
+    } while (deliveries.isEmpty());
+    deliverMessages(2);
     assertThat(call).isCompletedWithValue(1);
   }
 
   @Test
-  void repetitionOfARunningCallStartsNoHandler() throws Exception {
+  void runningCallIsNotRepeatedAndOutlastsTheSilenceTimeout() throws Exception {
     handlerPermits.drainPermits();
     CompletableFuture<Integer> call = startServerAndCall();
-    takeDelivery().run();
-    switchRoute();
-    takeDelivery().run();
+    deliverMessages(1);
+    for (int index = 0; index < 30; index++) {
+      exchangeInquiry();
+      assertThat(deliveries).isEmpty();
+    }
     handlerPermits.release(2);
-    takeDelivery().run();
+    deliverMessages(1);
     assertThat(call).isCompletedWithValue(1);
     assertNextCallIsTheSecondRun();
   }
 
   @Test
-  void restartedServerDoesNotRunACallThatItsPredecessorMayHaveRun() throws Exception {
+  void delayedInquiriesRepeatACallOnce() throws Exception {
+    handlerPermits.drainPermits();
+    var unused = startServerAndCall();
+    takeDelivery();
+    advanceTime();
+    advanceTime();
+    deliverMessages(2);
+    List<Runnable> answers = List.of(takeDelivery(), takeDelivery());
+    answers.forEach(Runnable::run);
+    assertThat(deliveries).hasSize(1);
+  }
+
+  @Test
+  void callThatARestartedServerMayHaveRunFailsWithoutASecondRun() throws Exception {
     CompletableFuture<Integer> call = startServerAndCall();
-    takeDelivery().run();
+    deliverMessages(1);
     takeDelivery();
     startServer();
     handlerPermits.release(2);
-    switchRoute();
-    takeDelivery().run();
+    exchangeInquiry();
+    assertFailedWithoutResponse(call, "that office's agent has failed");
     assertNextCallIsTheSecondRun();
+  }
+
+  @Test
+  void callToASilentServerFailsAfterTheSilenceTimeout() {
+    CompletableFuture<Integer> call = startServerAndCall();
+    for (int index = 0; index < 10; index++) {
+      advanceTime();
+    }
     assertThat(call).isNotDone();
+    advanceTime();
+    assertFailedWithoutResponse(call, "no response in 20000 ms");
+  }
+
+  private static void assertFailedWithoutResponse(CompletableFuture<Integer> call, String reason) {
+    assertThat(call)
+        .failsWithin(Duration.ZERO)
+        .withThrowableOfType(ExecutionException.class)
+        .havingCause()
+        .withMessageContaining(reason)
+        .matches(cause -> cause instanceof RpcException failure && failure.isTimeout());
   }
 
   private void assertNextCallIsTheSecondRun() throws InterruptedException {
@@ -95,7 +129,7 @@ class RpcRepetitionTest {
   private CompletableFuture<Integer> startServerAndCall() {
     startServer();
     nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
-    return client.callAsync(2, INCREMENT, true, Duration.ofMinutes(5));
+    return client.callAsync(2, INCREMENT, true, Duration.ofMinutes(5), Duration.ofSeconds(20));
   }
 
   private void startServer() {
@@ -108,15 +142,19 @@ class RpcRepetitionTest {
             });
   }
 
-  private void switchRoute() {
-    detours = Map.of(2, 3);
-    runIntervals(2);
+  private void advanceTime() {
+    nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+    client.checkCalls();
   }
 
-  private void runIntervals(int count) {
+  private void exchangeInquiry() throws InterruptedException {
+    advanceTime();
+    deliverMessages(2);
+  }
+
+  private void deliverMessages(int count) throws InterruptedException {
     for (int index = 0; index < count; index++) {
-      nowNanos.addAndGet(Duration.ofMillis(500).toNanos());
-      client.repeatCalls();
+      takeDelivery().run();
     }
   }
 
@@ -137,11 +175,6 @@ class RpcRepetitionTest {
           @Override
           public void subscribe(String topic, Handler handler) {
             handlers.put(officeId + topic, handler);
-          }
-
-          @Override
-          public Map<Integer, Integer> getDetours() {
-            return detours;
           }
         };
     return new Rpc(

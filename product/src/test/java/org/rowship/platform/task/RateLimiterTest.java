@@ -39,9 +39,25 @@ class RateLimiterTest {
     rateLimiter.recordRows(RateLimiter.FULL_LOAD_ROWS_PER_SECOND, nowNanos + SECOND);
     runTransactions(2 * SECOND);
     assertThat(runTransactions(100 * RateLimiter.MAX_LOADED_INTERVAL_NANOS)).isEqualTo(100);
-    rateLimiter.recordRows(100, nowNanos);
+    rateLimiter.recordRows(10, nowNanos);
     runTransactions(SECOND);
     assertThat(runTransactions(100 * RateLimiter.INTERVAL_NANOS)).isEqualTo(100);
+  }
+
+  @Test
+  void expeditedIntervalIsShortUnlessTheLoadIsHeavy() {
+    nowNanos += SECOND;
+    rateLimiter.recordRows(300, nowNanos);
+    rateLimiter.expediteTransactions(nowNanos);
+    assertThat(rateLimiter.getIntervalNanos(nowNanos)).isEqualTo(RateLimiter.INTERVAL_NANOS);
+    assertThat(rateLimiter.getIntervalNanos(nowNanos + RateLimiter.EXPEDITED_NANOS))
+        .isEqualTo(RateLimiter.MAX_LOADED_INTERVAL_NANOS);
+
+    nowNanos += SECOND;
+    rateLimiter.recordRows(3000, nowNanos);
+    rateLimiter.expediteTransactions(nowNanos);
+    assertThat(rateLimiter.getIntervalNanos(nowNanos))
+        .isEqualTo(RateLimiter.MAX_LOADED_INTERVAL_NANOS);
   }
 
   /** Starts transactions as early as allowed, and returns their number. */

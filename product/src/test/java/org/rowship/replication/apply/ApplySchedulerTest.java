@@ -20,6 +20,7 @@ import org.rowship.core.segment.Segment;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.LogEntry;
 
@@ -56,6 +57,50 @@ class ApplySchedulerTest {
     LogEntry first = appendEntries(2, 1, 1).get(0);
     LogEntry second = appendEntries(3, 1, 1).get(0);
     assertThat(scheduleOneBatch().getEntries()).containsExactly(first, second);
+  }
+
+  @Test
+  void heavyLiveTrafficIsDividedAmongConnectionsAndLeavesTwoForABacklog() throws SQLException {
+    for (int channel = 1; channel <= 6; channel++) {
+      appendEntries(channel, 2, 100);
+    }
+    appendEntries(9, 5, BACKLOG_ROW_COUNT);
+    assertThat(scheduleBatches())
+        .map(batch -> batch.getChannelEnds().keySet())
+        .containsExactly(Set.of(1, 2), Set.of(3, 4), Set.of(5, 6), Set.of(9), Set.of(9));
+  }
+
+  @Test
+  void heavyLiveTrafficHasOnlyTheReservedConnectionsBesideABacklog() throws SQLException {
+    appendEntries(9, 5, BACKLOG_ROW_COUNT);
+    assertThat(scheduleBatches()).hasSize(CONNECTION_COUNT);
+    for (int channel = 1; channel <= 6; channel++) {
+      appendEntries(channel, 2, 100);
+    }
+    assertThat(scheduleBatches())
+        .map(batch -> batch.getChannelEnds().keySet())
+        .containsExactly(Set.of(1, 2, 3), Set.of(4, 5, 6));
+  }
+
+  @Test
+  void lateChannelPrecedesLongBacklogs() throws SQLException {
+    for (int channel = 1; channel <= 5; channel++) {
+      appendEntries(channel, 5, BACKLOG_ROW_COUNT);
+    }
+    appendEntries(9, 3, 1000);
+    assertThat(scheduleBatches())
+        .flatMap(batch -> batch.getChannelEnds().keySet())
+        .containsExactly(9, 9, 1);
+  }
+
+  @Test
+  void throttleLimitsOnlyLongBacklogs() throws SQLException {
+    scheduler.setThrottledBatchCount(2);
+    appendEntries(1, 9, BACKLOG_ROW_COUNT);
+    assertThat(scheduleBatches()).hasSize(2);
+    assertThat(scheduler.getLongBacklogBatchCount()).isEqualTo(2);
+    List<LogEntry> late = appendEntries(2, 1, 2000);
+    assertThat(scheduleOneBatch().getEntries()).isEqualTo(late);
   }
 
   @Test
@@ -129,6 +174,50 @@ class ApplySchedulerTest {
         .containsExactly(1, 9, 9);
   }
 
+  @Test
+  void channelsThatNeedAMigrationTryOnceAndWarnOnlyIfItIsOverdue() throws SQLException {
+    int channelCount = 250;
+    for (int channel = 1; channel <= channelCount; channel++) {
+      appendEntries(channel, 1, 1);
+    }
+    List<String> warnings = new ArrayList<>();
+    WaitLog waitLog = new WaitLog(warnings::add);
+    ApplyFailure failure =
+        new ApplyFailure(
+            ApplyFailure.Kind.OTHER, new SQLException("unknown", SqlStates.UNDEFINED_OBJECT));
+    List<ScheduledBatch> batches = new ArrayList<>();
+    int batchCount = 0;
+    for (; nowNanos < Duration.ofSeconds(20).toNanos(); nowNanos += 10_000_000) {
+      scheduler.scheduleBatches(VersionVector.EMPTY, nowNanos, batches::add);
+      batches.forEach(batch -> scheduler.recordResult(batch, failure, nowNanos));
+      batchCount += batches.size();
+      batches.clear();
+      waitLog.logNewWaits(scheduler.getWaits(nowNanos), nowNanos);
+    }
+    assertThat(batchCount).isEqualTo(1 + channelCount);
+    assertThat(scheduler.getWaits(nowNanos)).hasSize(channelCount);
+    assertThat(warnings).isEmpty();
+
+    scheduler.cancelRetryDelays(nowNanos);
+    assertThat(scheduleBatches()).hasSize(CONNECTION_COUNT);
+    for (int minute = 1; minute <= 2; minute++) {
+      nowNanos += Duration.ofMinutes(1).toNanos();
+      waitLog.logNewWaits(scheduler.getWaits(nowNanos), nowNanos);
+    }
+    assertThat(warnings)
+        .containsExactly("changes of office 1 are kept and will be retried: unknown");
+  }
+
+  @Test
+  void aBatchThatNeedsAMigrationShrinksToItsEarlierEntries() throws SQLException {
+    List<LogEntry> entries = appendEntries(1, 2, 300);
+    ApplyFailure failure =
+        new ApplyFailure(
+            ApplyFailure.Kind.OTHER, new SQLException("unknown", SqlStates.UNDEFINED_OBJECT));
+    scheduler.recordResult(scheduleOneBatch(), failure, nowNanos);
+    assertThat(scheduleOneBatch().getEntries()).containsExactly(entries.get(0));
+  }
+
   private List<LogEntry> appendEntries(int channel, int entryCount, long rowCount) {
     List<LogEntry> entries = new ArrayList<>();
     for (long position = 1; position <= entryCount; position++) {
@@ -169,7 +258,9 @@ class ApplySchedulerTest {
 
   private List<ScheduledBatch> scheduleBatches() throws SQLException {
     nowNanos += Duration.ofSeconds(1).toNanos();
-    return scheduler.scheduleBatches(VersionVector.EMPTY, nowNanos);
+    List<ScheduledBatch> batches = new ArrayList<>();
+    scheduler.scheduleBatches(VersionVector.EMPTY, nowNanos, batches::add);
+    return batches;
   }
 
   private ScheduledBatch scheduleOneBatch() throws SQLException {

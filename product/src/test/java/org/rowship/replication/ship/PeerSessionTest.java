@@ -28,6 +28,8 @@ class PeerSessionTest {
             null,
             null,
             null,
+            null,
+            false,
             Ticker.systemTicker());
     PeerSession session =
         new PeerSession(

@@ -79,8 +79,7 @@ class SnapshotSenderTest {
                 marks,
                 new RouteTable(2, () -> CHAIN),
                 null,
-                ticker,
-                0),
+                ticker),
             null);
     MapStore store = new MapStore(new HashMap<>());
     store.assignSnapshot(

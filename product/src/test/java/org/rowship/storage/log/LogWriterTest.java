@@ -76,6 +76,25 @@ class LogWriterTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void searchForRecentChangesStartsShortlyBeforeThem() throws Exception {
+    LogWriter writer = createWriter(new CommitTimer(() -> false, () -> 0));
+    long origin = 3L << ChangeId.INCARNATION_BITS;
+    try (TaskGroup tasks = new TaskGroup()) {
+      tasks.start("log-writer", () -> writer.run(new PostgresLogAppender(connection)));
+      for (long counter = 1; counter <= 100; counter++) {
+        Segment segment = Segment.ofChanges(origin, CounterSet.of(counter), List.of());
+        writer.append(3, List.of(), List.of(segment)).get();
+        log.addCheckpoint();
+      }
+    }
+    VersionVector ids = VersionVector.of(origin, CounterSet.ofRange(97, 99));
+    long skippedPosition = log.skipEntriesWithout(ids, Mark.START).getPosition(3).position();
+    List<LogEntry> entries = log.read(3, skippedPosition, 100);
+    assertThat(entries.get(0).segment().counters().getMax()).isBetween(85L, 97L);
+  }
+
   private LogWriter createWriter(CommitTimer timer) {
     return new LogWriter(1, log, new AppliedVersionVector(VersionVector.EMPTY, true), timer);
   }

@@ -1,0 +1,2 @@
+/** Which keys belong to expired partitions. */
+package org.rowship.core.expiry;

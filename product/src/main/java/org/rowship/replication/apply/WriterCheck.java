@@ -1,0 +1,83 @@
+package org.rowship.replication.apply;
+
+import com.google.common.collect.Iterables;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.conflict.WriterRule;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.Table;
+
+/**
+ * Keeps the edits that violate the {@link WriterRule} out of the tables. Their channel waits until
+ * they are set aside. A row's rank never falls, so the check needs no lock.
+ */
+public final class WriterCheck {
+  private static final String CAUSE_PREFIX = "an edit violates the list of writers: ";
+
+  private WriterCheck() {}
+
+  /** Returns whether this check has caused the blocked channel's {@code cause}. */
+  public static boolean describesViolation(String cause) {
+    return cause.contains(CAUSE_PREFIX);
+  }
+
+  /** {@code changes} must have the schema versions of their origins. */
+  static void checkChanges(ApplyTransaction transaction, List<Change> changes) throws SQLException {
+    List<Change> rejected = findRejectedChanges(transaction, changes);
+    if (!rejected.isEmpty()) {
+      throw new SQLException(
+          describeViolation(transaction.getCatalog(), rejected.get(0)), SqlStates.NOT_A_WRITER);
+    }
+  }
+
+  static List<Change> findRejectedChanges(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    Catalog catalog = transaction.getCatalog();
+    List<Change> violations = catalog.getWriterRule().findViolations(changes);
+    if (violations.isEmpty()) {
+      return violations;
+    }
+    List<Change> rejected = new ArrayList<>();
+    for (List<Change> group : Change.groupByTable(violations)) {
+      Table table = catalog.findTable(group.get(0).key().tableId());
+      if (table != null) {
+        Map<RowKey, Stamp> stored = readStamps(transaction, table.schemaVersion(), group);
+        group.stream()
+            .filter(change -> !catalog.isExpired(change.key()))
+            .filter(change -> WriterRule.wouldWin(change, stored.get(change.key())))
+            .forEach(rejected::add);
+      }
+    }
+    return rejected;
+  }
+
+  static String describeViolation(Catalog catalog, Change change) throws SQLException {
+    return CAUSE_PREFIX
+        + "office %d has written %s, whose writers are: %s"
+            .formatted(
+                change.id().getOfficeId(),
+                catalog.getTable(change.key().tableId()).name(),
+                catalog.getWriterRule().getWriters(change));
+  }
+
+  private static Map<RowKey, Stamp> readStamps(
+      ApplyTransaction transaction, SchemaVersion schemaVersion, List<Change> keys)
+      throws SQLException {
+    Map<RowKey, Stamp> stamps = new HashMap<>();
+    for (Change stored :
+        Iterables.concat(
+            transaction.getTombstoneStore(schemaVersion).readStamps(keys),
+            transaction.getRowStore(schemaVersion).readStamps(keys, false))) {
+      stamps.put(stored.key(), stored.stamp());
+    }
+    return stamps;
+  }
+}
