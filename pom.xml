@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.rowship</groupId>
   <artifactId>rowship-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Rowship</name>
   <description>Multi-writer PostgreSQL replication for offices that are often offline</description>

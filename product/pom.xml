@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.rowship</groupId>
     <artifactId>rowship-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>rowship</artifactId>
   <name>Rowship agent and commands</name>

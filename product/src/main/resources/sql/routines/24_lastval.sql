@@ -1,7 +1,7 @@
 -- Drawing a change counter replaces the session's lastval(), so the triggers save and restore it. The planner inlines the SQL functions.
 
 CREATE OR REPLACE FUNCTION rowship.is_missing_lastval(last_value bigint) RETURNS boolean LANGUAGE sql
-RETURN last_value BETWEEN ${min_missing_lastval} AND ${max_missing_lastval};
+RETURN last_value BETWEEN ${min_block_offset} AND ${max_block_offset};
 
 -- Returns the value that the application has drawn. next_key() adds the office ID to its counter.
 CREATE OR REPLACE FUNCTION rowship.convert_lastval(last_value bigint) RETURNS bigint LANGUAGE sql

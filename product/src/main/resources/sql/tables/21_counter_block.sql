@@ -1,6 +1,11 @@
 -- The first counter of each block that a transaction has reserved. See routines/25_counter.sql.
 CREATE SEQUENCE rowship.counter_block MINVALUE ${first_block_counter} INCREMENT ${block_size};
 
+-- Each session caches one whole cycle, so it counts through a block without shared state.
+-- The values are far from any key, because lastval() shows them to a superuser.
+CREATE UNLOGGED SEQUENCE rowship.block_offset
+  MINVALUE ${min_block_offset} MAXVALUE ${max_block_offset} CACHE ${block_size} CYCLE;
+
 -- Its currval() is the ID of the transaction that drew the session's last counter, negated unless it has a block.
 CREATE UNLOGGED SEQUENCE rowship.counter_owner MINVALUE -9223372036854775807;
 

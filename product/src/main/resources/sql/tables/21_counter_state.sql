@@ -5,3 +5,10 @@ CREATE UNLOGGED SEQUENCE rowship.window_start MINVALUE 0;
 
 -- The last counter that the session has drawn from a block.
 CREATE UNLOGGED SEQUENCE rowship.block_position;
+
+-- Only the routines of formats 2 to 4 use this sequence. Where they exist, upgrade/format5/after drops it.
+DO $$ BEGIN
+  IF NOT EXISTS (SELECT FROM rowship.installed_script WHERE name LIKE 'routines/%') THEN
+    DROP SEQUENCE rowship.block_offset;
+  END IF;
+END $$;

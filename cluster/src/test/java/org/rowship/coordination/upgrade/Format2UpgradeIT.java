@@ -29,7 +29,7 @@ import org.rowship.testing.Waits;
 class Format2UpgradeIT {
   private static final String REFUSAL = "has a release before 0.3.0";
   private static final String UPGRADE_PATH =
-      "install Rowship 0.4.0 there and run 'rowship upgrade'";
+      "install Rowship 0.5.0 there and run 'rowship upgrade'";
 
   private static final TestCluster cluster = UpgradeSteps.createCluster();
 

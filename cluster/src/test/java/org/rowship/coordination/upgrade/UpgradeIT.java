@@ -160,7 +160,7 @@ class UpgradeIT {
                 "depot-2", "SELECT reloptions FROM pg_class WHERE relname = 'item'"))
         .isEqualTo("{fillfactor=90}");
     assertThat(Files.readString(settingsFile))
-        .isEqualTo(settings.replace("format: 1", "format: 4"));
+        .isEqualTo(settings.replace("format: 1", "format: 5"));
     cluster.execute("depot-2", "UPDATE rate SET price = 1; INSERT INTO rate VALUES ('deleted', 1)");
     for (String command : List.of("status", "doctor")) {
       assertThat(cluster.runCommand(command, "--office", "depot-2").stdout())
@@ -174,7 +174,7 @@ class UpgradeIT {
     waitUntilAsserted(
         () ->
             assertThat(cluster.runCommand("status", "--office", "depot-2").stdout())
-                .contains("0.4.0")
+                .contains("0.5.0")
                 .doesNotContain("its upgrade needs a superuser"));
   }
 
@@ -210,7 +210,7 @@ class UpgradeIT {
                   .contains(
                       "office 1 has a release before 0.3.0",
                       "office 3 has a release before 0.3.0"));
-      waitUntilReleases("depot-2", "0.1.0", "0.4.0", "0.1.0", "0.4.0");
+      waitUntilReleases("depot-2", "0.1.0", "0.5.0", "0.1.0", "0.5.0");
       cluster.upgradeOffice("head");
       cluster.upgradeOffice("depot-1");
       traffic.assertDelivered();
@@ -283,14 +283,14 @@ class UpgradeIT {
   @Order(6)
   void newerFormatIsRefused() throws Exception {
     cluster.kill("depot-2", AGENT);
-    cluster.executeAsAdmin("depot-2", "UPDATE rowship.local_state SET format_version = 5");
+    cluster.executeAsAdmin("depot-2", "UPDATE rowship.local_state SET format_version = 6");
     Path schema = SchemaDump.dumpSchema(cluster, "depot-2");
     for (String command : List.of("run", "upgrade")) {
-      cluster.runCommand(command, "--office", "depot-2").assertFailure("format 5, which is newer");
+      cluster.runCommand(command, "--office", "depot-2").assertFailure("format 6, which is newer");
     }
     assertThat(SchemaDump.dumpSchema(cluster, "depot-2")).hasSameTextualContentAs(schema);
     assertThat(cluster.queryLong("depot-2", "SELECT format_version FROM rowship.local_state"))
-        .isEqualTo(5);
+        .isEqualTo(6);
   }
 
   /** A reader such as pg_dump keeps the tables at format 1, after the routines were replaced. */
@@ -300,7 +300,7 @@ class UpgradeIT {
       Sql.execute(reader, "BEGIN; LOCK item, rate, event IN ACCESS SHARE MODE");
       cluster.kill(office, AGENT);
       cluster.start(office, AGENT);
-      cluster.waitUntilValue(office, "SELECT format_version FROM rowship.local_state", 4);
+      cluster.waitUntilValue(office, "SELECT format_version FROM rowship.local_state", 5);
       cluster.execute(office, ACQUIRE_NEW_KEY);
       cluster.execute(
           office,
@@ -330,7 +330,7 @@ class UpgradeIT {
     cluster.waitUntilValue(
         office,
         "SELECT release FROM rowship.office_status WHERE office = '" + office + "'",
-        "0.4.0");
+        "0.5.0");
   }
 
   private static CommandResult runUpgradeCommand(String office, String url) throws IOException {

@@ -103,7 +103,7 @@ final class UpgradeSteps {
     assertThat(cluster.queryStrings("depot-1", STORED_STATE)).isEqualTo(storedState);
     assertThat(cluster.getOffice("depot-1").getDirectory().resolve("office.yaml"))
         .content()
-        .contains("format: 4");
+        .contains("format: 5");
   }
 
   /** Interrupts the upgrade of the head office while applications write, and completes it. */
@@ -113,8 +113,8 @@ final class UpgradeSteps {
         Sql.execute(reader, "BEGIN; LOCK item, rate, event IN ACCESS SHARE MODE");
         cluster.kill("head", AGENT);
         cluster.start("head", AGENT);
-        cluster.waitUntilValue("head", "SELECT format_version FROM rowship.local_state", 4);
-        // The earlier triggers now call the routines of format 4.
+        cluster.waitUntilValue("head", "SELECT format_version FROM rowship.local_state", 5);
+        // The earlier triggers now call the current routines.
         cluster.execute(
             "head",
             """

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.FormatVersion;
@@ -43,13 +44,11 @@ import org.rowship.storage.store.SurplusTombstones;
  *   <li>{@code routines}: in each installation and upgrade, so they must be repeatable.
  *   <li>{@code superuser}: in each installation and {@code rowship upgrade}. The first line states
  *       what is missing without the script.
- *   <li>{@code upgrade/format4/before} and {@code upgrade/format4/after}: in each upgrade, before
- *       the routines are replaced and after the tables have their new triggers. The old triggers
- *       must work in between.
- *   <li>{@code upgrade/format4/commands}: queries, before {@code after}. Each returns the commands
- *       that are still needed, and each command locks one object in its own transaction.
- *   <li>{@code upgrade/format3}: ahead of the same directories of format 4, in a database of format
- *       1 or 2.
+ *   <li>{@code upgrade/formatN/before} and {@code upgrade/formatN/after}: once in a database of a
+ *       format below N, before the routines are replaced and after the tables have their new
+ *       triggers. The old triggers must work in between. Lower formats run first, from 3.
+ *   <li>{@code upgrade/formatN/commands}: queries, before any {@code after}. Each returns the
+ *       commands that are still needed, and each command locks one object in its own transaction.
  *   <li>{@code upgrade/before} and {@code upgrade/after}: ahead of those, in a database of format
  *       1.
  * </ul>
@@ -61,6 +60,9 @@ import org.rowship.storage.store.SurplusTombstones;
 public final class DatabaseUpgrade {
   /** A transaction that waits for its first lock cannot be part of a deadlock. */
   private static final Duration MAX_TABLE_LOCK_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The first format that has its own directory in {@code upgrade}. */
+  private static final int FIRST_DIRECTORY_FORMAT = 3;
 
   /** What format 2 added. Later scripts in {@code tables} may need {@code upgrade/before}. */
   private static final List<String> FORMAT_2_TABLE_SCRIPTS =
@@ -116,8 +118,7 @@ public final class DatabaseUpgrade {
       runTransaction(
           LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> SurplusTombstones.deleteTombstones(connection));
     }
-    runCommands("upgrade/format3/commands");
-    runCommands("upgrade/format4/commands");
+    runCommands();
     runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::finishUpgrade);
     reportProgress("is complete");
   }
@@ -128,8 +129,20 @@ public final class DatabaseUpgrade {
         connection, ScriptDirectory.listScripts("upgrade/format3/after").get(0));
   }
 
-  private void runCommands(String directory) throws SQLException, InterruptedException {
-    for (String script : ScriptDirectory.listScripts(directory)) {
+  /** Returns the scripts in {@code upgrade/formatN/phase} of all formats, in order. */
+  private static List<String> listPhaseScripts(String phase) {
+    return IntStream.rangeClosed(FIRST_DIRECTORY_FORMAT, FormatVersion.CURRENT)
+        .mapToObj(format -> ScriptDirectory.listScripts(getDirectory(format) + "/" + phase))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static String getDirectory(int format) {
+    return "upgrade/format" + format;
+  }
+
+  private void runCommands() throws SQLException, InterruptedException {
+    for (String script : listPhaseScripts("commands")) {
       if (!SchemaScripts.hasRun(connection, script)) {
         for (String command : Sql.queryStrings(connection, Sql.readScript(script))) {
           runTransaction(MAX_TABLE_LOCK_TIMEOUT, () -> Sql.execute(connection, command));
@@ -166,10 +179,12 @@ public final class DatabaseUpgrade {
             ? "LOCK TABLE rowship.tombstone IN SHARE ROW EXCLUSIVE MODE"
             : "ALTER VIEW rowship.conflict RESET (check_option)");
     new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
-    if (StoredFormat.readVersion(connection) == 3
-        && !Sql.hasRelation(connection, "rowship.pending_upgrade")) {
-      // An installation of format 3 has their result without a record of them.
-      SchemaScripts.recordScripts(connection, "upgrade/format3");
+    if (!Sql.hasRelation(connection, "rowship.pending_upgrade")) {
+      // A new installation has the result of the scripts up to its format without a record of them.
+      int storedFormat = StoredFormat.readVersion(connection);
+      for (int format = FIRST_DIRECTORY_FORMAT; format <= storedFormat; format++) {
+        SchemaScripts.recordScripts(connection, getDirectory(format));
+      }
     }
     Sql.execute(connection, Sql.readScript("upgrade/pending_tables.sql"));
     if (StoredFormat.readVersion(connection) == 1) {
@@ -180,8 +195,7 @@ public final class DatabaseUpgrade {
     Sql.update(
         connection, "UPDATE rowship.local_state SET format_version = ?", FormatVersion.CURRENT);
     SchemaScripts.runNewScripts(connection, SchemaScripts.TABLES, officeId);
-    SchemaScripts.runNewScripts(connection, "upgrade/format3/before", officeId);
-    SchemaScripts.runNewScripts(connection, "upgrade/format4/before", officeId);
+    SchemaScripts.runNewScripts(connection, listPhaseScripts("before"), officeId);
     SchemaScripts.replaceRoutines(connection, officeId);
   }
 
@@ -223,8 +237,7 @@ public final class DatabaseUpgrade {
     }
     // An upgrade to format 3 has left them missing too.
     MissingChecksums.addChecksums(connection);
-    SchemaScripts.runNewScripts(connection, "upgrade/format3/after", officeId);
-    SchemaScripts.runNewScripts(connection, "upgrade/format4/after", officeId);
+    SchemaScripts.runNewScripts(connection, listPhaseScripts("after"), officeId);
     if (!LocalState.hasRows(connection)) {
       FirstCopyGuard.installPolicies(connection);
     }

@@ -6,9 +6,9 @@ package org.rowship.core.version;
  * never with {@link #CURRENT}.
  */
 public final class FormatVersion {
-  public static final int CURRENT = 4;
+  public static final int CURRENT = 5;
 
-  public static final String RELEASE = "0.4.0";
+  public static final String RELEASE = "0.5.0";
 
   /** The oldest version whose stored data this release upgrades. */
   public static final int OLDEST = 1;
