@@ -116,7 +116,7 @@ $$;
 CREATE OR REPLACE FUNCTION rowship.refuse_ddl(cause text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE feature_not_supported USING MESSAGE = cause || '; change replicated tables with "rowship schema apply"',
-    HINT = 'Run "rowship schema apply FILE" or "rowship table remove TABLE" at the head office. That file can have CREATE INDEX CONCURRENTLY. Drop a partition there with "rowship partition expire PARTITION", or DELETE its rows.';
+    HINT = 'Run "rowship schema apply FILE" or "rowship table remove TABLE" at the head office. Write an index there without CONCURRENTLY. A partition cannot be dropped or detached; DELETE its rows.';
 END $$;
 
 -- Refuses a new definition of a function on which a replicated table's generated columns, unique indexes or partition keys depend.

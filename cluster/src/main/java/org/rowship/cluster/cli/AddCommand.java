@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.rowship.core.subset.Subscription;
+import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Parameters;
 /** {@code rowship cluster add}. */
 @Command(
     name = "add",
+    hidden = true,
     description = "Invites a new office to a running cluster, and starts it.",
     footer = "  rowship cluster add depot-9 --parent hub-1 --directory /tmp/net")
 final class AddCommand implements Callable<Integer> {
@@ -33,6 +35,7 @@ final class AddCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    UnreleasedFeature.SUBSETS.checkOption("'cluster add'");
     directory.open().addOffice(officeName, parentName, Subscription.of(subscriptionValues));
     return 0;
   }

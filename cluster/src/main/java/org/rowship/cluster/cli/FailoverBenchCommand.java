@@ -19,6 +19,7 @@ import org.rowship.cluster.bench.LocalFault;
 import org.rowship.cluster.bench.ResultChecker;
 import org.rowship.cluster.bench.ScenarioOptions;
 import org.rowship.cluster.bench.Workload;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.task.TaskGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,13 +93,19 @@ final class FailoverBenchCommand implements Callable<Integer> {
       description = "Limit on each wait. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
-  @Option(names = "--scoped", description = "Use the partial depots of 'bench --workload scoped'.")
+  @Option(
+      names = "--scoped",
+      hidden = true,
+      description = "Use the partial depots of 'bench --workload scoped'.")
   private boolean isScoped;
 
   @Mixin private HostOptions hostOptions;
 
   @Override
   public Integer call() throws Exception {
+    if (isScoped) {
+      UnreleasedFeature.SUBSETS.checkOption("--scoped");
+    }
     List<String> hosts = hostOptions.getHosts();
     ScenarioOptions options =
         new ScenarioOptions(

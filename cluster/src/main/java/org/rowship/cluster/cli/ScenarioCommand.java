@@ -19,6 +19,7 @@ import org.rowship.cluster.bench.ScenarioResult;
 import org.rowship.cluster.bench.Workload;
 import org.rowship.cluster.postgres.ServerSettings;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.task.TaskGroup;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -108,7 +109,6 @@ abstract class ScenarioCommand implements Callable<Integer> {
       description =
           "heavy: rows of 280 bytes with three indexes, and a backlog of inserts, deletes and updates of an indexed column."
               + " light: narrower rows, and updates of unindexed columns. narrow: such rows, and updates of a third index. Or heavy with: wide, unique, foreign-key, partitions, audit."
-              + " scoped: heavy with partial depots, and five indexes; with --miss-all, all depots of the first hub are cut off."
               + " realistic: several tables with foreign keys and jsonb, repeated updates and busy rows; use it with --transaction-rows 2. Default: ${DEFAULT-VALUE}.")
   private Workload workload;
 
@@ -161,6 +161,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
         workload.supportsScenario(), "--workload %s is only for 'rowship bench native'", workload);
     int backlogRows = Objects.requireNonNullElse(backlogRowCount, missesAll ? 0 : rowCount / 5);
     boolean isScoped = workload == Workload.SCOPED;
+    if (isScoped) {
+      UnreleasedFeature.SUBSETS.checkOption("--workload scoped");
+    }
     checkArgument(
         !isScoped || missedRowCount == null,
         "--workload scoped takes --miss-all, not --missed-rows");

@@ -14,6 +14,7 @@ import org.rowship.cluster.bench.SubsetNetwork;
 import org.rowship.cluster.bench.SubsetResult;
 import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.core.topology.Office;
+import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Option;
 /** {@code rowship bench subsets}. */
 @Command(
     name = "subsets",
+    hidden = true,
     description = {
       "Compares the disk, link bytes and CPU time of partial depots with those of a full one.",
       "Fails if an office lacks a row that it should hold, or has any other."
@@ -77,6 +79,7 @@ final class SubsetBenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    UnreleasedFeature.SUBSETS.checkOption("subsets");
     checkArgument(editsPerSecond >= 0, "--rate must not be negative, but is %s", editsPerSecond);
     // Refuses a bad speed before any office starts.
     LinkConditions speed = LinkConditions.HEALTHY.withSpeed(temporary.getDelayMs(), bandwidthMbitS);

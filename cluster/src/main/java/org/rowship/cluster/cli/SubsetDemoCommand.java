@@ -3,12 +3,14 @@ package org.rowship.cluster.cli;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.rowship.cluster.bench.SubsetDemo;
+import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code rowship demo subsets}. */
 @Command(
     name = "subsets",
+    hidden = true,
     description =
         "Runs a freight network whose depots hold only their own shipments, and reroutes one.",
     footer = "  rowship demo subsets --directory /tmp/freight --keep")
@@ -19,6 +21,7 @@ final class SubsetDemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    UnreleasedFeature.SUBSETS.checkOption("subsets");
     temporary.run(
         SubsetDemo.NETWORK.describeNetwork(),
         SubsetDemo.NETWORK::writeFiles,

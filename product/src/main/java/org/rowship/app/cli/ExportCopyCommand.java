@@ -12,6 +12,7 @@ import org.rowship.coordination.enrolment.FirstCopyService;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.PrivateFiles;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.pki.OfficeCredentials;
 import org.rowship.platform.text.Units;
 import org.rowship.replication.snapshot.FirstCopyFile;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Parameters;
 /** {@code rowship office export-copy}. */
 @Command(
     name = "export-copy",
+    hidden = true,
     description = {
       "Writes an office's first copy of the rows to a file, for a link that would be too slow.",
       "Run it at the office's parent. It cancels the office's last export. The file is not encrypted."
@@ -47,6 +49,7 @@ final class ExportCopyCommand extends ReportCommand {
 
   @Override
   public Integer call() throws IOException, SQLException {
+    UnreleasedFeature.FIRST_COPY_FILES.checkOption("'office export-copy'");
     if (discards == (outputFile != null)) {
       throw new IllegalArgumentException("pass either --output or --discard");
     }

@@ -12,6 +12,7 @@ import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.pki.OfficeCredentials;
 import org.rowship.platform.text.Units;
 import org.rowship.replication.snapshot.FirstCopyFile;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Parameters;
 /** {@code rowship office import-copy}. */
 @Command(
     name = "import-copy",
+    hidden = true,
     description = {
       "Loads the output of 'rowship office export-copy' at an office that has joined and has no rows.",
       "The agent writes the rows once it reaches its parent, and then fetches only the later changes."
@@ -38,6 +40,7 @@ final class ImportCopyCommand extends ReportCommand {
 
   @Override
   public Integer call() throws IOException, SQLException {
+    UnreleasedFeature.FIRST_COPY_FILES.checkOption("'office import-copy'");
     OfficeDirectory directory = office.open();
     AdminClient agent = new AdminClient(directory);
     try (Connection connection = office.connect()) {

@@ -24,10 +24,10 @@ import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.PrivateFiles;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.task.Deadline;
 import org.rowship.storage.catalog.SubscriptionChecks;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -41,7 +41,6 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  rowship office invite depot-1 --output depot-1.invitation",
       "  rowship office invite depot-34 --id 41 --parent hub-2",
-      "  rowship office invite depot-35 --id 42 --parent hub-2 --subscription 10,11",
       "  rowship office invite --config network.yaml --output invitations"
     })
 final class InviteCommand extends ReportCommand {
@@ -73,6 +72,7 @@ final class InviteCommand extends ReportCommand {
       names = "--subscription",
       paramLabel = "VALUE",
       split = ",",
+      hidden = true,
       description =
           "The scope values whose rows a new office holds. They never change. Default: all rows.")
   private @Nullable List<String> subscriptionValues;
@@ -92,7 +92,8 @@ final class InviteCommand extends ReportCommand {
           "An owner-only file for the invitation. With --config, a directory for OFFICE.invitation.")
   private @Nullable Path outputFile;
 
-  @Mixin private DryRunOption dryRun;
+  @Option(names = "--dry-run", hidden = true, description = "With --config, changes nothing.")
+  private boolean isDryRun;
 
   /** {@code expiresAt} is null if a dry run has skipped the invitation. */
   record Report(String office, @Nullable Instant expiresAt, @Nullable String invitation) {}
@@ -100,13 +101,16 @@ final class InviteCommand extends ReportCommand {
   @Override
   public Integer call()
       throws IOException, InterruptedException, SQLException, GeneralSecurityException {
+    if (isDryRun) {
+      UnreleasedFeature.LARGE_NETWORKS.checkOption("--dry-run");
+    }
     InvitationRules.checkLifetime(lifetime);
     if (configFile != null
         && outputFile != null
         && Stream.of(officeName, id, parentName, address, subscriptionValues)
             .allMatch(Objects::isNull)) {
       inviteNetwork(new NetworkFileImport(configFile), outputFile);
-    } else if (dryRun.isEnabled()) {
+    } else if (isDryRun) {
       throw new IllegalArgumentException("--dry-run needs --config and --output, and no OFFICE");
     } else if (configFile == null && officeName != null) {
       inviteOffice(officeName);
@@ -129,7 +133,7 @@ final class InviteCommand extends ReportCommand {
     EnrolmentState enrolments;
     try (Connection connection = office.connect()) {
       enrolments = new EnrolmentState(head.getPath(), connection);
-      network.addNewOffices(connection, enrolments, dryRun.isEnabled());
+      network.addNewOffices(connection, enrolments, isDryRun);
     }
     List<Report> reports = new ArrayList<>();
     int keptCount = 0;
@@ -143,7 +147,7 @@ final class InviteCommand extends ReportCommand {
               .equals(InvitationRules.requireParentAddress(invitee, network.getNetwork()))
           && enrolments.isValid(invitee.id(), invitation)) {
         keptCount++;
-      } else if (dryRun.isEnabled()) {
+      } else if (isDryRun) {
         reports.add(new Report(invitee.name(), null, null));
         continue;
       } else {
@@ -158,7 +162,7 @@ final class InviteCommand extends ReportCommand {
     String summary =
         "%s %d invitations to %s. New offices: %d, invitations that are still valid: %d, offices that have joined: %d."
             .formatted(
-                dryRun.isEnabled() ? "Would write" : "Wrote",
+                isDryRun ? "Would write" : "Wrote",
                 reports.size() - keptCount,
                 directory,
                 network.getNewOfficeCount(),
@@ -167,7 +171,7 @@ final class InviteCommand extends ReportCommand {
     json.print(
         reports,
         () ->
-            reports.isEmpty() || dryRun.isEnabled()
+            reports.isEmpty() || isDryRun
                 ? summary
                 : summary + "\nParents first, run: rowship join --invitation OFFICE.invitation");
   }
@@ -215,6 +219,7 @@ final class InviteCommand extends ReportCommand {
     if (subscriptionValues == null) {
       return null;
     }
+    UnreleasedFeature.SUBSETS.checkOption("--subscription");
     if (subscriptionValues.isEmpty()) {
       throw new IllegalArgumentException(
           "--subscription has no value; list values like 10,11, or omit it for a full office");

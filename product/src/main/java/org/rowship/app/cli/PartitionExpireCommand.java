@@ -11,6 +11,7 @@ import org.rowship.coordination.migration.PartitionExpiry;
 import org.rowship.operations.convergence.CatchUpWait;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.text.Units;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,6 +73,7 @@ final class PartitionExpireCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
+    UnreleasedFeature.PARTITION_EXPIRY.checkOption("'partition expire'");
     OfficeDirectory office = migration.openOffice();
     ExpiryIssuer issuer = new ExpiryIssuer(office);
     ExpiryIssuer.Plan plan = issuer.planExpiry(partitionName, keepingOfficeName);

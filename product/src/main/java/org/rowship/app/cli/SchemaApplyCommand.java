@@ -22,10 +22,8 @@ import picocli.CommandLine.Parameters;
 /** {@code rowship schema apply}. */
 @Command(
     name = "apply",
-    description = {
-      "Runs a file of DDL in one transaction at the head office, and then at every other office.",
-      "Each CREATE INDEX CONCURRENTLY becomes a migration of its own, which blocks no writer."
-    },
+    description =
+        "Runs a file of DDL in one transaction at the head office, and then at every other office.",
     footer = "  rowship schema apply add-column.sql")
 final class SchemaApplyCommand implements Callable<Integer> {
   @Mixin private MigrationOptions migration;

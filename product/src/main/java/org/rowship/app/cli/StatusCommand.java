@@ -10,6 +10,7 @@ import org.rowship.operations.status.StatusText;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.Json;
+import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Option;
@@ -38,6 +39,7 @@ final class StatusCommand extends ReportCommand {
 
   @Option(
       names = "--all",
+      hidden = true,
       description = "Lists each office and problem. Above 50 offices, similar ones share a line.")
   private boolean showsAll;
 
@@ -62,7 +64,10 @@ final class StatusCommand extends ReportCommand {
     try {
       NetworkStatus status =
           client.call(StatusService.GET, new StatusRequest(watch, warningLag, criticalLag));
-      printFrame(status, StatusText.formatStatus(status, showsAll));
+      printFrame(
+          status,
+          StatusText.formatStatus(
+              status, showsAll || !UnreleasedFeature.LARGE_NETWORKS.isEnabled()));
       return status.severity().getExitCode();
     } catch (AdminException e) {
       if (!e.isUnavailable()) {

@@ -10,6 +10,7 @@ import org.rowship.coordination.migration.SchemaChange;
 import org.rowship.core.topology.TableWriters;
 import org.rowship.platform.config.ScopeConfig;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,12 +23,7 @@ import picocli.CommandLine.Parameters;
       "Starts to replicate tables that exist at every office. Run it at the head office.",
       "Each office's existing rows replicate as its inserts."
     },
-    footer = {
-      "  rowship table add invoice invoice_line",
-      "  rowship table add tariff --token",
-      "  rowship table add rate --writers head",
-      "  rowship table add shipment scan --scope from_site,to_site"
-    })
+    footer = {"  rowship table add invoice invoice_line", "  rowship table add tariff --token"})
 final class TableAddCommand implements Callable<Integer> {
   @Mixin private MigrationOptions migration;
   @Mixin private FixScriptOption fixScript;
@@ -48,6 +44,7 @@ final class TableAddCommand implements Callable<Integer> {
       names = "--scope",
       paramLabel = "COLUMN",
       split = ",",
+      hidden = true,
       description =
           "The columns by which offices subscribe to the rows. With --dry-run, prints the script that puts them into the keys. Default: each office holds all rows.")
   private @Nullable List<String> scopeColumns;
@@ -56,12 +53,16 @@ final class TableAddCommand implements Callable<Integer> {
       names = "--writers",
       paramLabel = "OFFICE",
       split = ",",
+      hidden = true,
       description = "The offices that may write the tables. Default: all.")
   private @Nullable List<String> writerNames;
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     ScopeConfig scope = parseScope();
+    if (writerNames != null) {
+      UnreleasedFeature.TABLE_WRITERS.checkOption("--writers");
+    }
     TableWriters writers = migration.resolveWriters(writerNames);
     List<TableConfig> tables =
         names.stream()
@@ -81,6 +82,7 @@ final class TableAddCommand implements Callable<Integer> {
     if (scopeColumns == null) {
       return ScopeConfig.NONE;
     }
+    UnreleasedFeature.SUBSETS.checkOption("--scope");
     if (scopeColumns.isEmpty() || scopeColumns.stream().anyMatch(String::isBlank)) {
       throw new IllegalArgumentException(
           "--scope has an empty name; list columns like from_site,to_site, or omit it for a shared table");

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** The {@code rowship table} group. */
 @Command(
     name = "table",
-    description = "Lists, adds and removes replicated tables, and sets their writers.",
+    description = "Lists, adds and removes replicated tables.",
     footer = "  rowship table add invoice",
     subcommands = {
       TableListCommand.class,

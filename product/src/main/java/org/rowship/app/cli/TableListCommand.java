@@ -16,8 +16,7 @@ import picocli.CommandLine.Command;
 /** {@code rowship table list}. */
 @Command(
     name = "list",
-    description =
-        "Shows the replicated tables, their scopes and writers, and which of their rows need an edit token.",
+    description = "Shows the replicated tables, and which of their rows need an edit token.",
     footer = "  rowship table list")
 final class TableListCommand extends ReportCommand {
 

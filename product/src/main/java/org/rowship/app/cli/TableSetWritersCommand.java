@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.migration.SchemaChange;
+import org.rowship.platform.config.UnreleasedFeature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Parameters;
 /** {@code rowship table set-writers}. */
 @Command(
     name = "set-writers",
+    hidden = true,
     description = {
       "Sets the offices that may write replicated tables. Run it at the head office.",
       "An edit that an office saves before it has received the new list replicates as usual."
@@ -40,6 +42,7 @@ final class TableSetWritersCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
+    UnreleasedFeature.TABLE_WRITERS.checkOption("'table set-writers'");
     if (admitsAllOffices == (writerNames != null)) {
       throw new IllegalArgumentException("pass either --writers or --all-offices");
     }

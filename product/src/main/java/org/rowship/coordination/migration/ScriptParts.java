@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.rowship.platform.config.UnreleasedFeature;
 import org.rowship.platform.database.SqlTokens;
 
 /**
@@ -60,6 +61,7 @@ final class ScriptParts {
     for (String statement : SqlTokens.splitScript(script)) {
       SqlTokens tokens = new SqlTokens(statement);
       if (ConcurrentIndex.parseScript(statement) != null) {
+        UnreleasedFeature.CONCURRENT_INDEXES.checkOption("CONCURRENTLY in a migration");
         if (hasStatements) {
           scripts.add(current.toString());
         }
@@ -82,8 +84,10 @@ final class ScriptParts {
 
   /** A plain drop reads no rows, so it holds its lock as briefly as any migration. */
   private static String convertConcurrentDrop(String statement, SqlTokens tokens) {
-    return tokens.matches(0, "drop", "index", "concurrently") && tokens.size() > 3
-        ? statement.substring(0, tokens.getOffset(2)) + statement.substring(tokens.getOffset(3))
-        : statement;
+    if (!tokens.matches(0, "drop", "index", "concurrently") || tokens.size() <= 3) {
+      return statement;
+    }
+    UnreleasedFeature.CONCURRENT_INDEXES.checkOption("CONCURRENTLY in a migration");
+    return statement.substring(0, tokens.getOffset(2)) + statement.substring(tokens.getOffset(3));
   }
 }

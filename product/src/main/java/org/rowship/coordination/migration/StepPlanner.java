@@ -43,10 +43,7 @@ final class StepPlanner {
         throw createRefusal(
             "it changes or drops "
                 + invariant.description()
-                + ", which offline offices may still use"
-                + (invariant.identity().startsWith("partition ")
-                    ? "; 'rowship partition expire' drops a partition"
-                    : ""));
+                + ", which offline offices may still use");
       }
     }
   }

@@ -56,8 +56,7 @@ final class NetworkConfigParser {
     YamlMapping entry = getOfficeEntry(officeEntries, name);
     List<String> keys = new ArrayList<>(List.of("id", "parent", "address", "database"));
     keys.addAll(FallbackEntries.getKeys());
-    keys.add(SubsetConfigParser.SUBSCRIPTION_KEY);
-    entry.checkKeys(keys);
+    entry.checkKeys(UnreleasedFeature.SUBSETS.addKey(keys, SubsetConfigParser.SUBSCRIPTION_KEY));
     String parent = entry.findString("parent");
     if (parent != null && !officeEntries.getKeys().contains(parent)) {
       throw entry.createError(
@@ -107,7 +106,9 @@ final class NetworkConfigParser {
       YamlMapping entry = tableEntries.getMapping(name, "table '" + name + "'");
       List<String> tokenKeys = List.of("token", "token_condition");
       entry.checkKeys(
-          List.of("token", "token_condition", SubsetConfigParser.SCOPE_KEY, WRITERS_KEY));
+          UnreleasedFeature.TABLE_WRITERS.addKey(
+              UnreleasedFeature.SUBSETS.addKey(tokenKeys, SubsetConfigParser.SCOPE_KEY),
+              WRITERS_KEY));
       entry.checkValuesPresent(tokenKeys);
       TableConfig table =
           new TableConfig(

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rowship.platform.config.UnreleasedFeature;
 
 final class ScriptPartsTest {
   @ParameterizedTest
@@ -21,6 +24,16 @@ final class ScriptPartsTest {
   void keepsOtherScriptsAsTheyAre(String script) {
     assertThat(splitScript(script)).containsExactly(script);
     assertThat(ConcurrentIndex.parseScript(script)).isNull();
+  }
+
+  @BeforeEach
+  void enableFeature() {
+    System.setProperty(UnreleasedFeature.SETTING_NAME, "CONCURRENT_INDEXES");
+  }
+
+  @AfterEach
+  void disableFeature() {
+    System.clearProperty(UnreleasedFeature.SETTING_NAME);
   }
 
   @Test

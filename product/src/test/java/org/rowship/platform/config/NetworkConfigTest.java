@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,16 @@ class NetworkConfigTest {
       """;
 
   @TempDir Path directory;
+
+  @BeforeEach
+  void enableFeature() {
+    System.setProperty(UnreleasedFeature.SETTING_NAME, "TABLE_WRITERS");
+  }
+
+  @AfterEach
+  void disableFeature() {
+    System.clearProperty(UnreleasedFeature.SETTING_NAME);
+  }
 
   @Test
   void readsOfficesAndTables() throws IOException {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +16,16 @@ import org.rowship.core.topology.Office;
 
 class SubsetConfigParserTest {
   @TempDir Path directory;
+
+  @BeforeEach
+  void enableSubsets() {
+    System.setProperty(UnreleasedFeature.SETTING_NAME, "SUBSETS");
+  }
+
+  @AfterEach
+  void disableSubsets() {
+    System.clearProperty(UnreleasedFeature.SETTING_NAME);
+  }
 
   @Test
   void readsAndWritesSubscriptionsAndScopes() throws IOException {
@@ -69,6 +81,16 @@ class SubsetConfigParserTest {
 
     assertThatThrownBy(() -> NetworkConfig.read(file))
         .hasMessageContaining("line 2: the head office 'head' must hold all rows");
+  }
+
+  @Test
+  void refusesBothKeysWhileTheFeatureIsOff() {
+    disableSubsets();
+
+    assertThatThrownBy(() -> readConfig("b: {id: 3, parent: a, subscription: [1]}", "t: {}"))
+        .hasMessageContaining("unknown key 'subscription'");
+    assertThatThrownBy(() -> readConfig("b: {id: 3, parent: a}", "t: {scope: [site]}"))
+        .hasMessageContaining("unknown key 'scope'");
   }
 
   /** A slash separates the lines of {@code offices}. */

@@ -1,37 +1,13 @@
 # Run a large network
 
-This page is for a network with too many offices to handle one by one. It builds on the [tutorial](production.md).
-
-## Invite many offices
-
-List the offices in the [network file](configuration.md#the-network-file), and run this at the head office:
-
-```sh
-rowship office invite --config network.yaml --output invitations --dry-run
-rowship office invite --config network.yaml --output invitations
-```
-
-The command checks the whole file first, and names the line of each error. It then adds all new offices in one transaction, with their
-addresses, subscriptions and fallbacks. It writes `invitations/OFFICE.invitation`, which only you can read, for each office that has not joined.
-
-Repeat it after an interruption, to add offices, or to renew expired invitations:
-
-| The office | What a repetition does |
-|---|---|
-| Has used its invitation, or has connected | Nothing. To [rebuild it](runbooks.md#add-or-rebuild-an-office), invite it by name |
-| Has a valid invitation in the directory | Keeps that file |
-| Has no file there, or an expired or cancelled one | Writes a new invitation, which cancels the last one |
-| Is retired, or has another ID, parent, address or subscription in the file | Refuses the file. Correct it |
-
-So copy the files to their hosts, but keep the directory until all offices have joined. `--expires-in 30d` suits a slow rollout. The command
-ignores the file's tables, and the fallbacks of existing offices. `rowship wait` needs each added office, so add only those that will join soon.
+This page is for a network with too many offices to handle one by one. It builds on the [tutorial](../../../docs/production.md).
 
 ## Carry a first copy as a file
 
 If an office's link would need days for its *first copy* of the rows, carry that copy on a disk. This works for a new or a rebuilt office, with or
 without a [subscription](subsets.md). The office still needs its link to join, and for the later changes.
 
-1. [Invite the office](runbooks.md#add-or-rebuild-an-office). For a rebuild, first stop the earlier server.
+1. [Invite the office](../../../docs/runbooks.md#add-or-rebuild-an-office). For a rebuild, first stop the earlier server.
 2. At its **parent**, run `rowship office export-copy depot-9 --output depot-9.copy`. Applications keep writing meanwhile.
 3. Carry the file to the office, and run `rowship join` there, without `--wait`.
 4. Run `rowship office import-copy depot-9.copy`. It ends a transfer that the agent has started over the link.
@@ -48,7 +24,7 @@ The parent signs the file, and `import-copy` checks all of it before it loads an
 | The parent's log has expired since the export | The office takes the file, and then a snapshot of only the rows that have changed |
 | A migration or a [partition expiry](partition-expiry.md) has run since the export, or the earlier server has shipped more edits | The file is outdated |
 | The export is over 30 days old, was repeated or discarded, or the parent was replaced or restored to before it | The file is outdated |
-| The office has [rows to adopt](runbooks.md#adopt-existing-rows) | `import-copy` refuses, because they must be compared with a current copy |
+| The office has [rows to adopt](../../../docs/runbooks.md#adopt-existing-rows) | `import-copy` refuses, because they must be compared with a current copy |
 
 `import-copy` refuses an outdated file if the agent runs and reaches its parent. Otherwise it loads the file, which the agent then ignores: all rows
 come over the link, unless you import a new export.
@@ -77,4 +53,9 @@ head                       -             -          -                     -     
 The offices of one row have the same problems, link state, bottleneck, route and release. The row shows their total backlog and their highest
 times. `--all` lists each office and problem. `--json`, the SQL views and the metrics are never folded.
 
-The [console](console.md) folds its overview too. Click a fold to expand it, search for an office, or tick **Show all**.
+The [console](../../../docs/console.md) folds its overview too. Click a fold to expand it, search for an office, or tick **Show all**.
+
+## Design
+
+A [first copy in a file](#carry-a-first-copy-as-a-file) is the chunks of a snapshot that the parent has stored. The child loads them
+into its log, so the transfer resumes after its last chunk, with the usual handshake and header.
