@@ -19,7 +19,7 @@ office's agent builds it after the migration, while replication continues, and s
 | `SET` statements | They apply to all later statements of the file. The build ignores timeouts |
 | `--dry-run` | It checks only the file's first migration. For an index, it looks for duplicates and builds nothing |
 | A later migration | If it has a name in common with the index's statement, or names a table above the indexed partition, it waits for the build at each office. The changes that follow that migration wait too, so run `rowship wait` first |
-| A duplicate at one office | The build fails there and is retried, and `rowship status` shows the value. After a minute, the row that the head office did not have, or else the later one, is [set aside](../../../docs/constraints.md#what-setting-aside-does) at every office. That blocks no writer |
+| A duplicate at one office | The build fails there and is retried, and `rowship status` shows the value. `rowship conflict set-aside` at that office [sets aside](../../../docs/constraints.md#what-setting-aside-does) the row that the head office did not have, or else the later one. That blocks no writer |
 | `verify`, anti-entropy | They skip an office until it has built its unique indexes |
 | A partitioned table | As in PostgreSQL: `CREATE INDEX ON ONLY` the table, then for each partition `CREATE INDEX CONCURRENTLY` and `ALTER INDEX ... ATTACH PARTITION` |
 | `DROP INDEX CONCURRENTLY` | It runs as a plain `DROP INDEX`, which holds its lock only briefly |

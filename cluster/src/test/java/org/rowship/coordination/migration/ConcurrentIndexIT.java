@@ -16,7 +16,6 @@ import org.rowship.testing.Waits;
 final class ConcurrentIndexIT {
   private static final String LEFTOVERS =
       "SELECT count(*) FROM pg_class WHERE relname LIKE 'rowship\\_build%'";
-  private static final String SET_DELAY = "UPDATE rowship.rejection_policy SET set_aside_delay = ";
 
   @RegisterExtension
   static final TestCluster cluster =
@@ -92,7 +91,6 @@ final class ConcurrentIndexIT {
 
   @Test
   void reportsAnOfflineDuplicateAndSetsItAside() throws Exception {
-    cluster.executeAsAdmin("depot", SET_DELAY + "'1 day'");
     cluster.waitUntilValue("head", "SELECT count(*) FROM rowship.migration_sync", 1);
     cluster.kill("depot", ProcessKind.AGENT);
     cluster.execute("depot", "INSERT INTO label VALUES (4, 'A')");
@@ -106,7 +104,7 @@ final class ConcurrentIndexIT {
         "t");
     assertThat(cluster.runCommand("schema", "list", "--office=depot").stdout())
         .contains("=(a) is duplicated", "rowship conflict set-aside");
-    cluster.executeAsAdmin("depot", SET_DELAY + "'0'");
+    cluster.runCommand("conflict", "set-aside", "--office=depot").assertSuccess();
     assertIndexEverywhere("label_normalize_code_idx");
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryStrings(office, "SELECT id FROM label ORDER BY id"))

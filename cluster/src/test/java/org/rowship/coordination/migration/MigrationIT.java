@@ -252,7 +252,7 @@ final class MigrationIT {
         OfficeDirectory.open(cluster.getOffice("depot-1").getDirectory()).getDatabase().connect()) {
       Waits.waitUntilAsserted(
           () ->
-              assertThat(ViolatingRows.findRows(connection, 3, false).rows())
+              assertThat(ViolatingRows.findRows(connection, 3))
                   .extracting(row -> (int) row.key().image()[row.key().image().length - 1])
                   .containsExactlyInAnyOrder(1, 2, 3, 4));
     }

@@ -57,10 +57,7 @@ final class MigrationUpgradeIT {
         INSERT INTO role_grant (grantor_id, grantee_id, note) VALUES (1, 2, 'first')""");
     cluster.execute("upgraded", MIXED_TRIGGER.formatted("crate"));
     cluster.execute(
-        "head",
-        """
-        INSERT INTO role_grant (grantor_id, grantee_id, note) VALUES (1, 2, 'second');
-        ALTER TABLE stock ADD CONSTRAINT own_check CHECK (amount <> 4)""");
+        "head", "INSERT INTO role_grant (grantor_id, grantee_id, note) VALUES (1, 2, 'second')");
     applyReleasedMigration(
         """
         DO 'BEGIN CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1); INSERT INTO note VALUES (1); END';
@@ -73,18 +70,13 @@ final class MigrationUpgradeIT {
         "--assume-current");
 
     cluster.upgradeOffice("upgraded");
-    setSetAsideDelay("1 hour");
     cluster.kill("head", ProcessKind.AGENT);
     int logOffset = cluster.readAgentLog("head").length();
     cluster.upgradeOffice("head");
     waitUntilAsserted(
         () -> assertThat(cluster.readAgentLog("head").substring(logOffset)).contains("violates"));
-    setSetAsideDelay("0");
-    cluster.waitUntilValue(
-        "upgraded", "SELECT count(*) FROM pg_constraint WHERE conname = 'stock_amount_check'", 1);
-    cluster
-        .applyMigration("ALTER TABLE stock DROP CONSTRAINT IF EXISTS own_check", "--assume-current")
-        .assertSuccess();
+    cluster.execute(
+        "upgraded", "UPDATE stock SET amount = 7 WHERE id = 1; DELETE FROM stock WHERE id = 2");
     cluster.waitUntilConverged();
   }
 
@@ -114,16 +106,10 @@ final class MigrationUpgradeIT {
   }
 
   @Test
-  void setsAsideOnlyWhatAnEarlierMigrationRejectsAndKeepsTheEarlierVersion() throws Exception {
+  void keepsTheCorrectedRowsThatAnEarlierMigrationRejected() throws Exception {
     assertEverywhere(
-        cluster, "SELECT id || '=' || amount FROM stock ORDER BY id", "1=1", "3=3", "4=4");
-    waitUntilAsserted(
-        () ->
-            assertEverywhere(
-                cluster,
-                "SELECT row_key ->> 'id' FROM rowship.conflict WHERE table_name = 'stock' AND state = 'open' ORDER BY 1",
-                "1",
-                "2"));
+        cluster, "SELECT id || '=' || amount FROM stock ORDER BY id", "1=7", "3=3", "4=4");
+    assertEverywhere(cluster, "SELECT row_key FROM rowship.conflict WHERE table_name = 'stock'");
   }
 
   @Test
@@ -182,10 +168,5 @@ final class MigrationUpgradeIT {
     Path file = Files.writeString(cluster.getDirectory().resolve("released.sql"), script);
     String[] command = {"schema", "apply", file.toString()};
     cluster.runReleasedCommand(ObjectArrays.concat(command, options, String.class)).assertSuccess();
-  }
-
-  private static void setSetAsideDelay(String delay) throws Exception {
-    cluster.executeAsAdmin(
-        "upgraded", "UPDATE rowship.rejection_policy SET set_aside_delay = '%s'".formatted(delay));
   }
 }

@@ -25,13 +25,6 @@ class CorrectedRowIT {
           .withSeed(
               "INSERT INTO item SELECT id, id, 1 FROM unnest('{1, 2, 11, 12, 21, 22, 23, 24}'::int[]) id");
 
-  /** One test keeps a row rejected for about as long as the default delay. */
-  @BeforeAll
-  static void postponeSetAside() throws Exception {
-    cluster.executeAsAdmin(
-        "head", "UPDATE rowship.rejection_policy SET set_aside_delay = '1 hour'");
-  }
-
   @BeforeAll
   static void addCheck() throws Exception {
     cluster.execute("head", "ALTER TABLE item ADD CHECK (amount > 0)");

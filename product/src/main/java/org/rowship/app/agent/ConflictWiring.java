@@ -33,7 +33,7 @@ final class ConflictWiring {
         "set-aside",
         AutomaticSetAside.INTERVAL,
         office.tasks.isolateFailures(
-            new AutomaticSetAside(service, engine, office.pool, rpc)::setDueRowsAside));
+            new AutomaticSetAside(service, engine, office.pool)::setDueRowsAside));
   }
 
   static Merger startMerger(OfficeContext office, Replication replication) {

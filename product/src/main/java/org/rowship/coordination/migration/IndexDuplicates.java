@@ -35,12 +35,12 @@ final class IndexDuplicates {
   private IndexDuplicates() {}
 
   /** See {@link ViolatingRows#findRows}. The connection is not usable for other work afterwards. */
-  static ViolatingRows.Result findRows(Connection connection, Build build) throws SQLException {
+  static List<Change> findRows(Connection connection, Build build) throws SQLException {
     Migration migration = build.migration();
     IndexSession session =
         new IndexSession(connection, build.index(), migration.change().role(), migration.id());
     if (session.getTarget().tableId() == 0) {
-      return new ViolatingRows.Result(List.of(), true, null);
+      return List.of();
     }
     SchemaVersion table =
         TableReader.readTable(connection, session.getTarget().tableId()).schemaVersion();
@@ -58,9 +58,8 @@ final class IndexDuplicates {
         order + ", " + table.joinKeyColumns("t.%1$s", ", "),
         row -> rows.add(StoredChanges.readChange(row)));
     // The head office has corrected each duplicate that it had seen. That can still arrive.
-    boolean hasLocalCause = rows.stream().anyMatch(row -> headVector.contains(row.id()));
     rows.removeIf(row -> !hasHeadChanges && headVector.contains(row.id()));
-    return new ViolatingRows.Result(rows, hasLocalCause, null);
+    return rows;
   }
 
   /** Returns how many rows the index would refuse. */

@@ -8,7 +8,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.LocalState;
 
 /** Statements on the migrations that an office has received. */
 public final class MigrationStore {
@@ -112,27 +111,6 @@ public final class MigrationStore {
 
   public static @Nullable String readFailure(Connection connection) throws SQLException {
     return Sql.queryString(connection, "SELECT max(cause) FROM rowship.migration_failure");
-  }
-
-  /** Returns whether the next migration, a deferred constraint or an index build fails for rows. */
-  public static boolean hasViolatingRows(Connection connection) throws SQLException {
-    return (needsBackfill(connection) && LocalState.hasRows(connection))
-        || IndexBuilds.findBuildWithDuplicates(connection).isPresent();
-  }
-
-  /**
-   * Returns the first migration that has run here, and that the next changes of {@code officeId}
-   * can precede, or 0. An office records no run of the migrations from before its first copy.
-   */
-  public static int findFirstUnreportedVersion(Connection connection, int officeId)
-      throws SQLException {
-    return Sql.queryInt(
-        connection,
-        """
-        SELECT min(version) FROM rowship.migration WHERE applied_at IS NOT NULL
-          AND version > (SELECT coalesce(max(version), 0) FROM rowship.schema_version WHERE _origin >> 48 = ?)
-        """,
-        officeId);
   }
 
   static boolean needsBackfill(Connection connection) throws SQLException {

@@ -299,7 +299,6 @@ final class MigrationTransaction {
       planner.checkNewPartitions();
       if (!table.isInternal()) {
         compareConstraints(before, after, replayed);
-        after.recordNewChecks(connection, before, version);
       }
       if (!allowsConstraints) {
         planner.checkConstraints();

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.RowChecks;
 import org.rowship.storage.catalog.StampColumns;
 import org.rowship.storage.catalog.Table;
 
@@ -27,7 +26,6 @@ record TableDefinition(
     List<Invariant> invariants,
     List<Constraint> constraints,
     List<ConstraintNames.Entry> namedObjects,
-    List<RowChecks.Check> rowChecks,
     String definition,
     String fileNodes,
     String memberOids) {
@@ -135,7 +133,6 @@ record TableDefinition(
             table.name());
     List<ConstraintNames.Entry> namedObjects =
         new ConstraintNames(connection, table.name()).readEntries();
-    List<RowChecks.Check> rowChecks = RowChecks.readChecks(connection, table.name());
     return Sql.queryOne(
         connection,
         TARGET
@@ -147,25 +144,10 @@ record TableDefinition(
                 invariants,
                 constraints,
                 namedObjects,
-                rowChecks,
                 row.getString(1),
                 row.getString(2),
                 row.getString(3)),
         table.name());
-  }
-
-  /** Records the checks that the migration {@code version} has created since {@code before}. */
-  void recordNewChecks(Connection connection, TableDefinition before, int version)
-      throws SQLException {
-    boolean hasRetypedColumn =
-        columns.values().stream()
-            .anyMatch(
-                column -> {
-                  String earlierName = before.findName(column.number());
-                  return earlierName != null
-                      && !before.getColumn(earlierName).type().equals(column.type());
-                });
-    RowChecks.recordNewChecks(connection, before.rowChecks, rowChecks, hasRetypedColumn, version);
   }
 
   Attribute getColumn(String name) {

@@ -16,7 +16,6 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.LockBackoff;
-import org.rowship.storage.catalog.RowChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableReader;
@@ -33,18 +32,13 @@ public final class ViolatingRows {
   /** The blocked migration's own attempts take the same locks. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
-  /**
-   * The replica role skips foreign key checks, so this returns a condition for each new key,
-   * whether its parent is local, and whether the script has created that parent.
-   */
+  /** The replica role skips foreign key checks, so this returns a condition for each new key. */
   private static final String ORPHAN_CONDITIONS =
       """
       SELECT format('%s AND NOT EXISTS (SELECT FROM %s p WHERE %s)',
         format(CASE confmatchtype WHEN 'f' THEN 'num_nonnulls(%s) > 0' ELSE 'num_nulls(%s) = 0' END, string_agg(format('t.%I', a.attname), ', ')),
         confrelid::regclass, string_agg(format('p.%I%s OPERATOR(%s.%s) t.%I%s', p.attname, rowship.format_operand_cast(oprleft, p.atttypid),
-          oprnamespace::regnamespace, oprname, a.attname, rowship.format_operand_cast(oprright, a.atttypid)), ' AND ')),
-        coalesce(pg_partition_root(confrelid), confrelid) NOT IN (SELECT relation FROM rowship.replicated_table),
-        (SELECT rowship.is_own_xmin(xmin) FROM pg_type WHERE typrelid = confrelid)
+          oprnamespace::regnamespace, oprname, a.attname, rowship.format_operand_cast(oprright, a.atttypid)), ' AND '))
       FROM pg_constraint k, unnest(conkey, confkey, conpfeqop) n (own, referenced, operator_id), pg_attribute a, pg_attribute p, pg_operator o
       WHERE conrelid = ?::regclass AND contype = 'f' AND convalidated AND conparentid = 0 AND k.oid::text <> ALL (?)
         AND (a.attrelid, a.attnum) = (conrelid, own) AND (p.attrelid, p.attnum) = (confrelid, referenced) AND o.oid = operator_id
@@ -60,33 +54,9 @@ public final class ViolatingRows {
       """;
 
   private final Connection connection;
-  private final boolean ignoresLocalChecks;
   private final ListMultimap<Integer, byte[]> keysByTableId = ArrayListMultimap.create();
 
-  /** Omits the orphans of replicated tables, whose parents an offline office can have deleted. */
-  private final ListMultimap<Integer, byte[]> invalidKeysByTableId = ArrayListMultimap.create();
-
-  /** Whether a row lacks its parent in a local table that each office fills itself. */
-  private boolean lacksLocalParent;
-
-  /**
-   * The rows that block a migration, without their values.
-   *
-   * @param hasLocalCause whether a row is invalid here although the head office had it when the
-   *     migration succeeded there, or its correction has not arrived, or a local table lacks its
-   *     parent
-   * @param unrecordedChecks the migration's checks, if it has any and the head office may have run
-   *     it before format 4, which recorded none
-   */
-  public record Result(
-      List<Change> rows,
-      boolean hasLocalCause,
-      RowChecks.@Nullable MigrationChecks unrecordedChecks) {
-    private static final Result EMPTY = new Result(List.of(), false, null);
-  }
-
-  private ViolatingRows(Connection connection, boolean ignoresLocalChecks) {
-    this.ignoresLocalChecks = ignoresLocalChecks;
+  private ViolatingRows(Connection connection) {
     this.connection = connection;
   }
 
@@ -95,10 +65,8 @@ public final class ViolatingRows {
    * rows that collide, the one that the head office had stays, or else the oldest. {@code
    * connection} must be in auto-commit mode. The violating tables are locked while their rows are
    * copied twice.
-   *
-   * @param ignoresLocalChecks whether only the migration's own immutable {@link RowChecks} count
    */
-  public static Result findRows(Connection connection, int officeId, boolean ignoresLocalChecks)
+  public static List<Change> findRows(Connection connection, int officeId)
       throws SQLException, InterruptedException {
     Optional<IndexBuilds.Build> build = IndexBuilds.findBuildWithDuplicates(connection);
     int version = MigrationStore.readPendingVersion(connection);
@@ -108,12 +76,12 @@ public final class ViolatingRows {
         && IndexBuilds.findAwaitedBuild(
                 connection, MigrationStore.readMigration(connection, version))
             .isPresent()) {
-      return Result.EMPTY;
+      return List.of();
     }
     LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return findRowsOnce(connection, officeId, ignoresLocalChecks, backoff);
+        return findRowsOnce(connection, officeId, backoff);
       } catch (SQLException e) {
         if (!SqlStates.isLockFailure(e) || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;
@@ -123,28 +91,26 @@ public final class ViolatingRows {
     }
   }
 
-  private static Result findRowsOnce(
-      Connection connection, int officeId, boolean ignoresLocalChecks, LockBackoff backoff)
+  private static List<Change> findRowsOnce(Connection connection, int officeId, LockBackoff backoff)
       throws SQLException {
     if (!isMigrationBlocked(connection)) {
-      return Result.EMPTY;
+      return List.of();
     }
-    ViolatingRows finder = new ViolatingRows(connection, ignoresLocalChecks);
+    ViolatingRows finder = new ViolatingRows(connection);
     String filter;
-    String isUnseen;
-    RowChecks.MigrationChecks checks = null;
     try {
       // The blocked migration can commit until this transaction has its lock.
       Catalog catalog = new MigrationTransaction(connection, officeId, backoff).getCatalog();
       if (!isMigrationBlocked(connection)) {
-        return Result.EMPTY;
+        return List.of();
       }
       int version = MigrationStore.readPendingVersion(connection);
       Migration migration =
           MigrationStore.readMigration(
               connection, version == 0 ? readNextVersion(connection) : version);
       VersionVector headVector = migration.headVersionVector();
-      isUnseen = StoredChanges.getUnknownCondition(headVector, "t._origin", "t._origin_counter");
+      String isUnseen =
+          StoredChanges.getUnknownCondition(headVector, "t._origin", "t._origin_counter");
       // The head office has corrected each violating row that it had seen. That can still arrive.
       filter =
           VersionVectorStore.APPLIED.read(connection).containsAll(headVector) ? "true" : isUnseen;
@@ -152,18 +118,11 @@ public final class ViolatingRows {
           catalog,
           version == 0 ? null : migration,
           "ORDER BY (%s) IS TRUE, t._edited_at".formatted(isUnseen));
-      if (migration.constraintEffects() == null) {
-        checks = RowChecks.readMigrationChecks(connection, migration.version());
-      }
     } finally {
       connection.rollback();
       connection.setAutoCommit(true);
     }
-    return new Result(
-        finder.readRows(finder.keysByTableId, filter),
-        finder.lacksLocalParent
-            || !finder.readRows(finder.invalidKeysByTableId, "NOT (" + isUnseen + ")").isEmpty(),
-        checks == null || checks.definitionDigests().isEmpty() ? null : checks);
+    return finder.readRows(filter);
   }
 
   private static boolean isMigrationBlocked(Connection connection) throws SQLException {
@@ -189,7 +148,6 @@ public final class ViolatingRows {
       throws SQLException {
     String script = migration == null ? "" : migration.change().script();
     Sql.execute(connection, "SET LOCAL rowship.keeps_validation = on");
-    int blockedVersion = readNextVersion(connection);
     List<TableCopy> copies =
         TableCopy.runOnEmptiedTables(
             connection,
@@ -198,38 +156,19 @@ public final class ViolatingRows {
             migration == null ? List.of() : AlteredTables.predictIds(connection, script),
             currentCopies -> {
               if (migration != null && !script.isEmpty()) {
-                runScript(catalog, migration, currentCopies);
+                ConstraintNames.prepareNames(connection, catalog, migration);
+                ScriptRunner.runScript(connection, migration.change(), currentCopies);
               }
             });
-    if (ignoresLocalChecks) {
-      for (TableCopy copy : copies) {
-        RowChecks.dropOtherChecks(connection, copy.readCurrentTable().name(), blockedVersion);
-      }
-    }
     for (TableCopy copy : copies) {
       copy.runWithoutTriggers(() -> insertValidRows(copy));
     }
-    invalidKeysByTableId.putAll(keysByTableId);
     // A removed orphan can be the parent of other rows.
     for (int keyCount = -1; keyCount < keysByTableId.size(); ) {
       keyCount = keysByTableId.size();
       for (TableCopy copy : copies) {
         copy.runWithoutTriggers(() -> removeOrphans(copy));
       }
-    }
-  }
-
-  private void runScript(Catalog catalog, Migration migration, List<TableCopy> copies)
-      throws SQLException {
-    List<TableDefinition> definitions = new ArrayList<>();
-    for (TableCopy copy : copies) {
-      definitions.add(TableDefinition.read(connection, copy.readCurrentTable()));
-    }
-    ConstraintNames.prepareNames(connection, catalog, migration);
-    ScriptRunner.runScript(connection, migration.change(), copies);
-    for (TableDefinition before : definitions) {
-      TableDefinition.read(connection, TableReader.readTable(connection, before.table().id()))
-          .recordNewChecks(connection, before, migration.version());
     }
   }
 
@@ -281,33 +220,19 @@ public final class ViolatingRows {
 
   private void removeOrphans(TableCopy copy) throws SQLException {
     Table table = copy.readCurrentTable();
-    record Reference(String orphanCondition, boolean isParentLocal, boolean isParentNew) {}
-    for (Reference reference :
-        Sql.query(
-            connection,
-            ORPHAN_CONDITIONS,
-            row -> new Reference(row.getString(1), row.getBoolean(2), row.getBoolean(3)),
-            table.name(),
-            copy.getConstraintIds())) {
+    for (String orphanCondition :
+        Sql.queryStrings(connection, ORPHAN_CONDITIONS, table.name(), copy.getConstraintIds())) {
       String delete =
           "DELETE FROM %s t WHERE %s RETURNING %s"
-              .formatted(
-                  table.name(),
-                  reference.orphanCondition(),
-                  table.schemaVersion().getKeyImage("t"));
+              .formatted(table.name(), orphanCondition, table.schemaVersion().getKeyImage("t"));
       List<byte[]> keys = Sql.query(connection, delete, row -> row.getBytes(1));
       keysByTableId.putAll(table.id(), keys);
-      if (reference.isParentLocal()) {
-        invalidKeysByTableId.putAll(table.id(), keys);
-        lacksLocalParent |= !reference.isParentNew() && !keys.isEmpty();
-      }
     }
   }
 
-  private List<Change> readRows(ListMultimap<Integer, byte[]> keys, String filter)
-      throws SQLException {
+  private List<Change> readRows(String filter) throws SQLException {
     List<Change> rows = new ArrayList<>();
-    for (int tableId : keys.keySet()) {
+    for (int tableId : keysByTableId.keySet()) {
       SchemaVersion schemaVersion = TableReader.readTable(connection, tableId).schemaVersion();
       String query =
           "SELECT %s FROM %s t WHERE %s IN (SELECT unnest(?::bytea[])) AND %s"
@@ -321,7 +246,7 @@ public final class ViolatingRows {
               connection,
               query,
               StoredChanges::readChange,
-              (Object) keys.get(tableId).toArray(byte[][]::new)));
+              (Object) keysByTableId.get(tableId).toArray(byte[][]::new)));
     }
     return rows;
   }

@@ -26,16 +26,12 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
-import org.rowship.platform.routing.RpcException;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.apply.ApplyDryRun;
 import org.rowship.replication.apply.ApplyDryRun.Rejection;
-import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyJob;
 import org.rowship.replication.apply.SetAsideJob;
 import org.rowship.replication.apply.WriterCheck;
-import org.rowship.storage.catalog.RowChecks;
-import org.rowship.storage.catalog.RowChecks.MigrationChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.log.ChannelStatus;
@@ -53,11 +49,6 @@ public record SetAsideService(
       new Endpoint<>("conflict/set-aside", Request.class, Result.class);
   public static final Duration TIMEOUT = Duration.ofMinutes(30);
 
-  /** Sets aside the caller's rows that the checks of a migration before format 4 reject. */
-  private static final Endpoint<MigrationChecks, Result> CHECKS_ENDPOINT =
-      new Endpoint<>("conflict/set-aside-by-checks", MigrationChecks.class, Result.class);
-
-  private static final Duration CHECKS_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(40);
 
   private static final int MAX_LISTED_ROW_COUNT = 100;
@@ -75,56 +66,12 @@ public record SetAsideService(
   /** Serves requests, and passes on those for other offices, until the result is closed. */
   public AutoCloseable registerEndpoints(Rpc rpc, AdminServer admin) {
     rpc.register(ENDPOINT, (senderId, request) -> setRowsAside(request.dryRun()));
-    rpc.register(
-        CHECKS_ENDPOINT,
-        (senderId, checks) -> {
-          try (Connection connection = database.connect()) {
-            RowChecks.recordMigrationChecks(connection, checks);
-          }
-          return setInvalidRowsAside(senderId, checks.version());
-        });
     return admin.register(
         ENDPOINT,
         request ->
             request.officeId() == officeId
                 ? setRowsAside(request.dryRun())
                 : rpc.call(request.officeId(), ENDPOINT, request, TIMEOUT, SILENCE_TIMEOUT));
-  }
-
-  /**
-   * Sets aside the rows that block the next migration, unless the cause is local. The head office
-   * must act first, because only it can keep a row's earlier version. So this fails if that office
-   * lacks the record of the migration's checks, and does not answer.
-   */
-  synchronized Result setMigrationRowsAside(Rpc rpc, int headId)
-      throws SQLException, InterruptedException, RpcException {
-    ViolatingRows.Result result = findMigrationRows(true);
-    MigrationChecks checks = result.unrecordedChecks();
-    if (checks != null && headId != officeId && !result.rows().isEmpty()) {
-      rpc.call(headId, CHECKS_ENDPOINT, checks, CHECKS_TIMEOUT, SILENCE_TIMEOUT);
-    }
-    return setRowsAside(result.hasLocalCause() ? List.of() : result.rows(), List.of(), false);
-  }
-
-  /**
-   * Sets aside the rows of the changes from {@code sourceId} that the migrations from {@code
-   * minVersion} reject at every office.
-   */
-  synchronized Result setInvalidRowsAside(int sourceId, int minVersion)
-      throws SQLException, InterruptedException {
-    List<ApplyDryRun> selected = new ArrayList<>();
-    for (ApplyDryRun dryRun :
-        dryRuns.apply(
-            status ->
-                status.officeId() == sourceId && ApplyFailure.describesRejection(status.cause()))) {
-      dryRun.limitToConstraints();
-      runJob(dryRun);
-      if (!dryRun.getRejections().isEmpty()) {
-        dryRun.limitToMigrations(minVersion);
-        selected.add(dryRun);
-      }
-    }
-    return setRowsAside(List.of(), selected, false);
   }
 
   /** Sets aside the edits from {@code sourceId} that violate a list of writers. */
@@ -138,16 +85,15 @@ public record SetAsideService(
     return setRowsAside(List.of(), selected, false);
   }
 
-  private ViolatingRows.Result findMigrationRows(boolean ignoresLocalChecks)
-      throws SQLException, InterruptedException {
+  private List<Change> findMigrationRows() throws SQLException, InterruptedException {
     try (Connection connection = database.connect()) {
-      return ViolatingRows.findRows(connection, officeId, ignoresLocalChecks);
+      return ViolatingRows.findRows(connection, officeId);
     }
   }
 
   private synchronized Result setRowsAside(boolean dryRun)
       throws SQLException, InterruptedException {
-    return setRowsAside(findMigrationRows(false).rows(), dryRuns.apply(status -> true), dryRun);
+    return setRowsAside(findMigrationRows(), dryRuns.apply(status -> true), dryRun);
   }
 
   private Result setRowsAside(

@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.util.ServerErrorMessage;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
@@ -21,8 +19,6 @@ import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
-import org.rowship.storage.catalog.RowChecks;
-import org.rowship.storage.catalog.Table;
 
 /** Finds the changes that this office's tables reject, by applying them and rolling back. */
 public abstract class ApplyDryRun implements LocalJob {
@@ -56,37 +52,10 @@ public abstract class ApplyDryRun implements LocalJob {
   /** A change without its values, and the error that writing it raised. */
   public record Rejection(Change change, String cause) {}
 
-  /** Ends a dry run that {@link #limitToConstraints} has limited. */
-  private static final class OtherRejectionException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
   private final Map<RowKey, Rejection> rejections = new LinkedHashMap<>();
   private final Set<RowKey> acceptedKeys = new HashSet<>();
 
-  private boolean endsAtTriggerFailure;
   private boolean checksOnlyWriters;
-
-  /** The tables that keep only the checks of the migrations from {@link #minVersion}. */
-  private Set<Integer> reducedTableIds = Set.of();
-
-  private int minVersion;
-
-  /**
-   * Makes it end before the first change that its table does not reject itself, as in a trigger.
-   */
-  public void limitToConstraints() {
-    endsAtTriggerFailure = true;
-  }
-
-  /**
-   * Makes it repeat the last run, with only those {@link RowChecks} of the rejecting tables that
-   * the migrations from {@code minVersion} have created. It then locks these tables exclusively.
-   */
-  public void limitToMigrations(int minVersion) {
-    this.minVersion = minVersion;
-    reducedTableIds = rejections.keySet().stream().map(RowKey::tableId).collect(Collectors.toSet());
-  }
 
   /** Makes it apply nothing, and report only the changes that the {@link WriterCheck} rejects. */
   public void limitToWriters() {
@@ -109,17 +78,9 @@ public abstract class ApplyDryRun implements LocalJob {
     rejections.clear();
     acceptedKeys.clear();
     Sql.execute(transaction.getConnection(), "SAVEPOINT dry_run; SET CONSTRAINTS ALL DEFERRED");
-    for (int tableId : reducedTableIds) {
-      RowChecks.dropOtherChecks(
-          transaction.getConnection(),
-          transaction.getCatalog().getTable(tableId).name(),
-          minVersion);
-    }
     transaction.getChecks().beginDryRun();
     try {
       tryAllChanges(transaction);
-    } catch (OtherRejectionException e) {
-      // The rejections that precede it stand.
     } catch (SQLException e) {
       // The dry run ends before changes that need a migration that has not run here.
       if (!SqlStates.hasState(e, SqlStates.UNDEFINED_OBJECT)) {
@@ -196,33 +157,11 @@ public abstract class ApplyDryRun implements LocalJob {
       return;
     }
     Change change = changes.get(0);
-    if ((endsAtTriggerFailure && !isRejectedByTable(transaction, change, failure))
-        || !(reducedTableIds.isEmpty() || reducedTableIds.contains(change.key().tableId()))) {
-      throw new OtherRejectionException();
-    }
     recordRejection(change, String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
     if (refused != null) {
       refused.add(change);
       acceptSplitTransaction(transaction, refused);
     }
-  }
-
-  /** A trigger's error has a context, and names no replicated table, which it cannot write. */
-  private static boolean isRejectedByTable(
-      ApplyTransaction transaction, Change change, SQLException failure) throws SQLException {
-    Table table = transaction.getCatalog().getTable(change.key().tableId());
-    ServerErrorMessage error = SqlStates.getServerError(failure);
-    return error != null
-        && SqlStates.isRowRejection(failure)
-        && !table.isInternal()
-        && (!table.observesEachChange()
-            || error.getWhere() == null
-            || Sql.queryBoolean(
-                transaction.getConnection(),
-                "SELECT EXISTS (SELECT FROM rowship.get_table_tree(?::regclass) member WHERE member::text = quote_ident(?) || '.' || quote_ident(?))",
-                table.name(),
-                error.getSchema(),
-                error.getTable()));
   }
 
   /**
