@@ -350,6 +350,11 @@ final class Engine implements Replication {
   }
 
   @Override
+  public void requestConstraintCheck(VersionVector target) {
+    apply.constraintMonitor.requestCheck(target);
+  }
+
+  @Override
   public CompletableFuture<MigrationProgress> captureCommitted() {
     CompletableFuture<MigrationProgress> request = new CompletableFuture<>();
     captureRequests.add(request);

@@ -214,8 +214,10 @@ public final class ProbeService {
       } else if (target == null) {
 
         versions = versions.merge(capture.join());
-      } else if (!replication.getCheckedVersionVector().containsAll(target)
-          || !replication.getUnmergedNeighborIds().isEmpty()
+      } else if (!replication.getCheckedVersionVector().containsAll(target)) {
+        replication.requestConstraintCheck(target);
+        return false;
+      } else if (!replication.getUnmergedNeighborIds().isEmpty()
           || !pollLossCheck()
           || !pollMerges()
           || !pollFlush()) {

@@ -5,9 +5,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.constraint.CollisionRule;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.TableConstraints.Index;
@@ -20,6 +23,8 @@ import org.rowship.storage.store.StoredChanges;
 record Colliders(List<Collider> list) {
   /** The number of a statement's branches doubles with each such column. */
   private static final int MAX_PROBED_NULL_COUNT = 4;
+
+  private static final int KEY_GROUP_SIZE = 1000;
 
   record Collider(Change row, String keyJson, boolean isExclusion) {}
 
@@ -37,15 +42,7 @@ record Colliders(List<Collider> list) {
     Sql.forEachRow(
         connection,
         "SELECT x.*, u.n FROM %s, %s, LATERAL (%s) x ORDER BY 3"
-            .formatted(
-                relation.toSql(),
-                table.selectRow(),
-                indexes.stream()
-                    .flatMap(
-                        index ->
-                            listMatches(index).stream()
-                                .map(match -> selectColliders(table, index, match)))
-                    .collect(Collectors.joining(" UNION ALL "))),
+            .formatted(relation.toSql(), table.selectRow(), selectColliders(table, indexes)),
         row -> {
           Change collider = StoredChanges.readChange(row);
           List<Collider> list = result.get(row.getInt(4)).list;
@@ -59,6 +56,32 @@ record Colliders(List<Collider> list) {
             colliders.list.sort(
                 Comparator.comparing(Collider::row, CollisionRule.RANK.reversed())));
     return result;
+  }
+
+  /**
+   * Returns those of {@code keys} whose stored rows collide under {@code indexes}, which must not
+   * be empty. The rows' values stay in the server.
+   */
+  static List<Change> findCollidingKeys(
+      Connection connection, TableConstraints table, List<Index> indexes, List<Change> keys)
+      throws SQLException {
+    SchemaVersion schemaVersion = table.schemaVersion();
+    Set<RowKey> collidingKeys = new LinkedHashSet<>();
+    for (List<Change> group : Lists.partition(keys, KEY_GROUP_SIZE)) {
+      ChangeRelation relation = ChangeRelation.ofKeys(schemaVersion, group);
+      Sql.forEachRow(
+          connection,
+          "SELECT u.n FROM %s, LATERAL (SELECT t.* FROM %s, LATERAL (SELECT * FROM %s t WHERE %s OFFSET 0) t) c, LATERAL (%s) x ORDER BY 1"
+              .formatted(
+                  relation.toSql(),
+                  table.selectKey(),
+                  schemaVersion.tableName(),
+                  table.probeKey(),
+                  selectColliders(table, indexes)),
+          row -> collidingKeys.add(group.get(row.getInt(1)).key()),
+          relation.getParameters());
+    }
+    return collidingKeys.stream().map(key -> Change.ofKey(key, schemaVersion.id())).toList();
   }
 
   List<Change> getRows() {
@@ -98,6 +121,14 @@ record Colliders(List<Collider> list) {
     }
     return Lists.transform(
         Lists.cartesianProduct(alternatives), terms -> String.join(" AND ", terms));
+  }
+
+  /** Returns the query for the rows that collide with the row {@code c}. */
+  private static String selectColliders(TableConstraints table, List<Index> indexes) {
+    return indexes.stream()
+        .flatMap(
+            index -> listMatches(index).stream().map(match -> selectColliders(table, index, match)))
+        .collect(Collectors.joining(" UNION ALL "));
   }
 
   /** An unqualified column in an index expression binds to the innermost relation, s or t. */

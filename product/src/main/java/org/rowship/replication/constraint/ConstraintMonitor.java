@@ -37,8 +37,14 @@ public final class ConstraintMonitor {
    */
   private static final Duration DEFINITION_LIFETIME = Duration.ofSeconds(10);
 
-  /** Limits the time spent on open violations to a fifth. */
+  /** Limits the time spent on open violations to a fifth, as far as {@link #MAX_PAUSE} allows. */
   private static final int PAUSE_FACTOR = 4;
+
+  /** Copies can differ during a pause, and a pass also takes long if the agent was stopped. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
+
+  /** A scan during which the agent was stopped must not delay the next one for hours. */
+  private static final Duration MAX_LOCAL_SCAN_PAUSE = Duration.ofMinutes(10);
 
   /** A local table with orphans is scanned whole, which may take a fiftieth of the time. */
   private static final int LOCAL_SCAN_PAUSE_FACTOR = 50;
@@ -66,6 +72,7 @@ public final class ConstraintMonitor {
   private final Constraints constraints;
   private final CatalogCache catalogs;
   private volatile VersionVector checkedVersionVector = VersionVector.EMPTY;
+  private volatile VersionVector requestedVersionVector = VersionVector.EMPTY;
   private Constraints.@Nullable Definitions checkedDefinitions;
   private long checkedAtNanos = System.nanoTime();
   private long refreshedAtNanos = System.nanoTime();
@@ -88,6 +95,13 @@ public final class ConstraintMonitor {
     return constraints.isEmpty() ? constraints.getApplied() : checkedVersionVector;
   }
 
+  /** Ends the pause between two passes if {@code target} is applied, but not checked. */
+  public void requestCheck(VersionVector target) {
+    if (constraints.getApplied().containsAll(target) && !checkedVersionVector.containsAll(target)) {
+      requestedVersionVector = target;
+    }
+  }
+
   /** Returns why the checks keep failing, as the status of this office's own channel. */
   public Stream<ChannelStatus> getFailures() {
     return Stream.ofNullable(failure);
@@ -101,7 +115,11 @@ public final class ConstraintMonitor {
           pauseNanos = PAUSE_FACTOR * tryPass(lease.getConnection());
         }
       }
-      Thread.sleep(Math.max(INTERVAL.toMillis(), Duration.ofNanos(pauseNanos).toMillis()));
+      long resumeAtNanos = System.nanoTime() + Math.min(pauseNanos, MAX_PAUSE.toNanos());
+      do {
+        Thread.sleep(INTERVAL.toMillis());
+      } while (System.nanoTime() - resumeAtNanos < 0
+          && checkedVersionVector.containsAll(requestedVersionVector));
     }
   }
 
@@ -188,7 +206,11 @@ public final class ConstraintMonitor {
       catalogs.getApplicationSettings().applyToTransaction(connection);
       new LocalOrphans(connection, constraints.getDefinitions()).scanTables();
       connection.commit();
-      localScanAtNanos = startNanos + LOCAL_SCAN_PAUSE_FACTOR * (System.nanoTime() - startNanos);
+      localScanAtNanos =
+          System.nanoTime()
+              + Math.min(
+                  LOCAL_SCAN_PAUSE_FACTOR * (System.nanoTime() - startNanos),
+                  MAX_LOCAL_SCAN_PAUSE.toNanos());
     }
   }
 

@@ -156,20 +156,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
 
   /** Returns those of {@code keys} whose rows violate a deferrable constraint. */
   List<Change> findDuplicates(List<Change> keys) throws SQLException {
-    List<Change> duplicates = new ArrayList<>();
-    reader.forEachRowGroup(
-        keys,
-        group -> {
-          List<Colliders> colliders =
-              Colliders.findColliders(connection, table, table.getIndexes(true), group.rows());
-          for (int index = 0; index < colliders.size(); index++) {
-            if (!colliders.get(index).list().isEmpty()) {
-              duplicates.add(
-                  Change.ofKey(group.rows().get(index).key(), table.schemaVersion().id()));
-            }
-          }
-        });
-    return duplicates;
+    return Colliders.findCollidingKeys(connection, table, table.getIndexes(true), keys);
   }
 
   void evictDuplicates(List<Change> keys) throws SQLException {

@@ -19,6 +19,9 @@ public interface Replication extends OfficeProgress {
     return getAppliedVersionVector();
   }
 
+  /** Asks for {@link #getCheckedVersionVector} to contain {@code target} without a pause. */
+  default void requestConstraintCheck(VersionVector target) {}
+
   /** Returns what this office had logged before its first link. */
   default VersionVector getInitialVersionVector() {
     return VersionVector.EMPTY;
