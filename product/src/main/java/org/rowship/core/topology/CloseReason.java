@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param office the office that {@code kind} describes
  * @param priority of the connected agent, for {@link Kind#CLONE}
+ * @param runId of the connected agent, for {@link Kind#CLONE}; {@link #UNKNOWN_RUN_ID} if that
+ *     agent or the sender precedes format 5
  * @param key the one that has replaced the peer's, for {@link Kind#REPLACED_KEY}
  * @param promotions those that the sender knows, since a refused office gets no {@link Revocations}
  */
@@ -18,8 +20,11 @@ public record CloseReason(
     String text,
     @Nullable Office office,
     long priority,
+    long runId,
     @Nullable OfficeKey key,
     @Nullable Promotions promotions) {
+  public static final long UNKNOWN_RUN_ID = 0;
+
   /** It is sent by name. A peer reads a name that it does not know as {@link #OTHER}. */
   public enum Kind {
     /** No decision depends on the reason. */
@@ -41,7 +46,7 @@ public record CloseReason(
   }
 
   public CloseReason(Kind kind, String text, @Nullable Office office, long priority) {
-    this(kind, text, office, priority, null, null);
+    this(kind, text, office, priority, UNKNOWN_RUN_ID, null, null);
   }
 
   static CloseReason ofReplacedKey(String officeName, OfficeKey key) {
@@ -50,6 +55,7 @@ public record CloseReason(
         officeName + " has joined again with another key, so its earlier server is refused",
         null,
         0,
+        UNKNOWN_RUN_ID,
         key,
         null);
   }
@@ -81,11 +87,18 @@ public record CloseReason(
   }
 
   public static CloseReason ofClone(long priority) {
+    return ofClone(priority, UNKNOWN_RUN_ID);
+  }
+
+  public static CloseReason ofClone(long priority, long runId) {
     return new CloseReason(
         Kind.CLONE,
         "another agent of this office is connected, with priority " + priority,
         null,
-        priority);
+        priority,
+        runId,
+        null,
+        null);
   }
 
   /** Returns the parent that a refusal names. Only its ID, name and address are set. */
@@ -98,12 +111,12 @@ public record CloseReason(
   }
 
   public CloseReason withText(String newText) {
-    return new CloseReason(kind, newText, office, priority, key, promotions);
+    return new CloseReason(kind, newText, office, priority, runId, key, promotions);
   }
 
   public CloseReason withPromotions(Promotions known) {
     return known.attempts().isEmpty()
         ? this
-        : new CloseReason(kind, text, office, priority, key, known);
+        : new CloseReason(kind, text, office, priority, runId, key, known);
   }
 }

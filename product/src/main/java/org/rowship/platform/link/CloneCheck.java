@@ -1,5 +1,6 @@
 package org.rowship.platform.link;
 
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,15 +20,24 @@ import org.rowship.core.topology.CloseReason;
 final class CloneCheck {
 
   private final IntFunction<@Nullable Connection> acceptedByPeerId;
-  private final Map<Connection, CompletableFuture<Long>> pingsByAttempt = new HashMap<>();
+  private final Map<Connection, CompletableFuture<CloseReason>> pingsByAttempt = new HashMap<>();
   private volatile @Nullable CloneHandler handler;
-  private boolean hasOpenedParentLink;
+
+  /** Tells this agent from a copy with the same priority. It is never the unknown ID. */
+  private final long runId = new SecureRandom().nextLong() | 1;
+
+  /** The candidates that have had an established connection on which they could ping this agent. */
+  private final Set<Integer> connectedPeerIds = new HashSet<>();
 
   /** The candidates to which an agent with a lower priority is connected. */
   private final Set<Integer> outrankedPeerIds = new HashSet<>();
 
   CloneCheck(IntFunction<@Nullable Connection> acceptedByPeerId) {
     this.acceptedByPeerId = acceptedByPeerId;
+  }
+
+  long getRunId() {
+    return runId;
   }
 
   void setHandler(CloneHandler handler) {
@@ -38,7 +48,7 @@ final class CloneCheck {
   void decideAttempt(Connection attempt) {
     CloneHandler current = handler;
     Connection link = acceptedByPeerId.apply(attempt.getPeerId());
-    CompletableFuture<Long> ping = pingsByAttempt.remove(attempt);
+    CompletableFuture<CloseReason> ping = pingsByAttempt.remove(attempt);
     if (attempt.isClosed() || attempt.isEstablished()) {
       return;
     }
@@ -47,16 +57,20 @@ final class CloneCheck {
     } else if (ping != null && !ping.isDone()) {
       pingsByAttempt.put(attempt, ping);
     } else if (ping == null || ping.isCompletedExceptionally()) {
-      pingsByAttempt.put(attempt, requestPriority(link, current));
+      pingsByAttempt.put(attempt, requestRefusal(link, current));
     } else {
-      attempt.closeNow(CloseReason.ofClone(ping.join()));
+      attempt.closeNow(ping.join());
     }
   }
 
-  private static CompletableFuture<Long> requestPriority(Connection link, CloneHandler handler) {
-    return link.hasFormat4()
-        ? link.getRouteFrames().requestPriority()
-        : handler.requestPriority(link.getPeerId());
+  private static CompletableFuture<CloseReason> requestRefusal(
+      Connection link, CloneHandler handler) {
+    long peerRunId = link.getPeerRunId();
+    CompletableFuture<Long> pong =
+        link.hasFormat4()
+            ? link.getRouteFrames().requestPriority()
+            : handler.requestPriority(link.getPeerId());
+    return pong.thenApply(priority -> CloseReason.ofClone(priority, peerRunId));
   }
 
   void answerPing(Connection connection) {
@@ -76,13 +90,13 @@ final class CloneCheck {
     }
   }
 
-  void recordParentLink() {
-    hasOpenedParentLink = true;
+  void recordDialedConnection(int peerId) {
+    connectedPeerIds.add(peerId);
   }
 
   /**
-   * An agent that has had a link may have answered the ping itself, and ignores an equal priority.
-   * So does one that a fallback refuses, or two copies that start together could both halt.
+   * Only the parent decides between equal priorities, or two copies that start together could both
+   * halt.
    */
   void checkCloseReason(Connection attempt, CloseReason reason, boolean isParent) {
     CloneHandler current = handler;
@@ -91,8 +105,16 @@ final class CloneCheck {
     }
     if (current.priority() > reason.priority()) {
       outrankedPeerIds.add(attempt.getPeerId());
-    } else if (current.priority() < reason.priority() || (isParent && !hasOpenedParentLink)) {
+    } else if (current.priority() < reason.priority()
+        || (isParent && isOtherAgent(attempt.getPeerId(), reason))) {
       current.onRefusal(attempt.getPeerId());
     }
+  }
+
+  /** An agent that dials during a stall answers the ping itself, once its connection recovers. */
+  private boolean isOtherAgent(int peerId, CloseReason reason) {
+    return reason.runId() == CloseReason.UNKNOWN_RUN_ID
+        ? !connectedPeerIds.contains(peerId)
+        : reason.runId() != runId;
   }
 }

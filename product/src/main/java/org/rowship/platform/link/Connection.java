@@ -63,6 +63,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private boolean hasReceivedHello;
   private boolean isEstablished;
   private long peerBytesPerSecond;
+  private long peerRunId = CloseReason.UNKNOWN_RUN_ID;
   private boolean isPeerStalled;
   private boolean hasReportedStall;
   private long lastWriteNanos = startNanos;
@@ -232,6 +233,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     return hasFormat4;
   }
 
+  long getPeerRunId() {
+    return peerRunId;
+  }
+
   boolean hasSentHello() {
     return hasSentHello;
   }
@@ -242,7 +247,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       Revocations message =
           sentRevocations == null ? revocations : revocations.subtractKeys(sentRevocations);
       sentRevocations = revocations;
-      writeFrame(Frames.encodeFrame(Frames.REVOCATIONS, Json.encode(message)));
+      writeFrame(Frames.encodeRevocations(message, registry.getCloneCheck().getRunId()));
     }
   }
 
@@ -286,7 +291,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       }
       registry.requestRouteUpdate();
     } else if (hasFormat4 && type == Frames.REVOCATIONS) {
-      registry.recordRevocations(this, Json.decode(ByteBufUtil.getBytes(frame), Revocations.class));
+      byte[] payload = ByteBufUtil.getBytes(frame);
+      peerRunId = Frames.decodeRunId(payload);
+      registry.recordRevocations(this, Json.decode(payload, Revocations.class));
     } else if (listener != null && type == Frames.DATA) {
       listener.onFrame(ByteBufUtil.getBytes(frame));
     } else if (isEstablished && (type == Frames.HEARTBEAT || type == Frames.STALLED)) {

@@ -3,6 +3,7 @@ package org.rowship.platform.link;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.rowship.core.topology.CloseReason;
+import org.rowship.core.topology.Revocations;
 import org.rowship.platform.config.Json;
 
 /** The transport's wire format inside TLS: a 32-bit length, a type byte and the payload. */
@@ -37,8 +39,9 @@ final class Frames {
   static final byte TYPED_CLOSE = 7;
 
   /**
-   * After {@link #APPLICATION_PROTOCOL}: the sender's {@code Revocations} in JSON. It is a child's
-   * first frame, and a parent sends it only on an open link.
+   * After {@link #APPLICATION_PROTOCOL}: the sender's {@code Revocations} in JSON, from format 5
+   * with the field {@code run_id}. It is a child's first frame, and a parent sends it only on an
+   * open link.
    */
   static final byte REVOCATIONS = 8;
 
@@ -76,6 +79,8 @@ final class Frames {
   private static final int MAX_REASON_CHARS = 2000;
   private static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
   private static final int HEADER_BYTES = Integer.BYTES + 1;
+
+  private record Sender(long runId) {}
 
   private Frames() {}
 
@@ -117,6 +122,16 @@ final class Frames {
       throw new IllegalArgumentException("malformed hello frame");
     }
     return maxBytesPerSecond;
+  }
+
+  static ByteBuf encodeRevocations(Revocations revocations, long runId) {
+    ObjectNode message = Json.MAPPER.valueToTree(revocations);
+    return encodeFrame(REVOCATIONS, Json.encode(message.put("run_id", runId)));
+  }
+
+  /** Returns {@link CloseReason#UNKNOWN_RUN_ID} for the revocations of a peer of format 4. */
+  static long decodeRunId(byte[] revocations) {
+    return Json.decode(revocations, Sender.class).runId();
   }
 
   static ByteBuf encodeEnrolment(byte[] request) {

@@ -210,9 +210,7 @@ final class LinkRegistry {
       }
     }
     if (connection.isDialed()) {
-      if (peerId == membership.get().getParentId(officeId)) {
-        cloneCheck.recordParentLink();
-      }
+      cloneCheck.recordDialedConnection(peerId);
       cancelAttempts(peerId);
       failedDials.remove(peerId);
     }

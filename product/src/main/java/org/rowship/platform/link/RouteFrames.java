@@ -62,6 +62,11 @@ final class RouteFrames {
 
   /** Completes with the peer's priority, which proves that its agent was running after the call. */
   CompletableFuture<Long> requestPriority() {
+    // The answer to a pending ping can be in transit from an agent that has ended since.
+    return ping == null ? sendPing() : ping.thenCompose(unused -> sendPing());
+  }
+
+  private CompletableFuture<Long> sendPing() {
     if (ping == null) {
       ping = new CompletableFuture<>();
       writer.accept(Frames.encodeFrame(Frames.PING, new byte[0]));
@@ -93,8 +98,9 @@ final class RouteFrames {
     } else if (type == Frames.PING) {
       isPinged = true;
     } else if (type == Frames.PONG && ping != null && payload.readableBytes() == Long.BYTES) {
-      ping.complete(payload.readLong());
+      CompletableFuture<Long> answeredPing = ping;
       ping = null;
+      answeredPing.complete(payload.readLong());
     } else {
       return false;
     }
