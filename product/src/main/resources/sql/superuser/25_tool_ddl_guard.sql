@@ -12,8 +12,8 @@ BEGIN
       OR coalesce(nullif(current_setting('rowship.local_ddl', true), ''), 'off')::boolean THEN
     RETURN;
   ELSIF TG_EVENT = 'ddl_command_start' THEN
-    -- Such a statement commits in steps, so its end is too late.
-    IF current_query() COLLATE "C" !~* '\mconcurrently\M' THEN
+    -- Such a statement commits in steps, so its end is too late. A concurrent REFRESH runs ALTER TABLE on a temporary table.
+    IF current_query() COLLATE "C" !~* (CASE TG_TAG WHEN 'ALTER TABLE' THEN '\mdetach\M.*' ELSE '' END || '\mconcurrently\M') THEN
       RETURN;
     END IF;
   ELSIF TG_EVENT = 'sql_drop' THEN

@@ -166,6 +166,12 @@ final class MigrationRecipesIT {
           CREATE TEMP TABLE scratch (id serial PRIMARY KEY); DROP TABLE scratch; REINDEX TABLE truck;
           SET rowship.local_ddl = on; CREATE INDEX truck_index ON truck (id); RESET rowship.local_ddl;
           SET application_name = psql; DROP INDEX truck_index""");
+      Sql.execute(
+          connection,
+          "CREATE MATERIALIZED VIEW truck_report AS SELECT id FROM truck; CREATE UNIQUE INDEX ON truck_report (id)");
+      Sql.execute(connection, "SET application_name = 'reports'");
+      Sql.execute(connection, "REFRESH MATERIALIZED VIEW CONCURRENTLY truck_report");
+      Sql.execute(connection, "SET application_name = psql; DROP MATERIALIZED VIEW truck_report");
     }
     cluster.execute("depot", "SET application_name = 'reports'; CREATE INDEX ON truck (id)");
   }

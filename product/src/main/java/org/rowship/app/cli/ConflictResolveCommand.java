@@ -41,7 +41,8 @@ final class ConflictResolveCommand extends ReportCommand {
 
   @Option(
       names = "--overwrite-later-edits",
-      description = "With --all: also keep the losers of rows that may have been edited again.")
+      description =
+          "With --all: also keep the losers that overwrite later edits, or delete further rows.")
   private boolean overwritesLaterEdits;
 
   private long skippedCount;
@@ -52,11 +53,18 @@ final class ConflictResolveCommand extends ReportCommand {
     checkArgument(all || table == null, "--table needs --all");
     checkArgument(all || !overwritesLaterEdits, "--overwrite-later-edits needs --all");
     try (Connection connection = office.connect()) {
+      ConflictResolver resolver = new ConflictResolver(connection);
       Result result =
           all
-              ? resolveAll(new BulkResolver(connection))
-              : new ConflictResolver(connection).resolveIds(conflictIds, keep);
+              ? resolveAll(new BulkResolver(connection, resolver))
+              : resolver.resolveIds(conflictIds, keep);
       json.print(result, () -> "Resolved: " + result.resolvedCount());
+      if (resolver.getOtherReplacedRowCount() > 0) {
+        System.err.println(
+            "rowship: further rows that cascades or triggers have changed or deleted: "
+                + resolver.getOtherReplacedRowCount()
+                + "; other_replaced_rows in rowship.conflict has their earlier values");
+      }
       if (result.firstError() != null) {
         System.err.println(
             TextTable.escapeControls(
@@ -66,7 +74,8 @@ final class ConflictResolveCommand extends ReportCommand {
         System.err.println(
             "rowship: "
                 + skippedCount
-                + " not resolved, because their rows may have been edited again after the conflict;"
+                + " not resolved, because their rows may have been edited again after the conflict,"
+                + " or because keeping the loser would delete or change further rows;"
                 + " review them with 'rowship conflict list' and resolve them by ID, or add --overwrite-later-edits");
       }
       return result.failedCount() + skippedCount == 0 ? 0 : 1;

@@ -25,11 +25,12 @@ public final class BulkResolver {
       """;
 
   private final Connection connection;
+  private final ConflictResolver resolver;
 
   /** The losers that a batch keeps. */
   public enum Scope {
     ALL,
-    /** Those that replace only the edit to which they lost. */
+    /** Those that replace only the edit to which they lost, and remove no further row. */
     UNEDITED,
     /** Of those, the ones that replace the values of one row, and have no other loser. */
     UNEDITED_UPDATES
@@ -43,7 +44,12 @@ public final class BulkResolver {
       ConflictResolver.Result result, long skippedCount, @Nullable String nextCursor) {}
 
   public BulkResolver(Connection connection) {
+    this(connection, new ConflictResolver(connection));
+  }
+
+  public BulkResolver(Connection connection, ConflictResolver resolver) {
     this.connection = connection;
+    this.resolver = resolver;
   }
 
   /** Returns the IDs of one batch of the conflicts after {@code afterId}. */
@@ -61,7 +67,6 @@ public final class BulkResolver {
       throws SQLException {
     IdPage page = findIds(filter, afterId);
     List<Long> ids = page.conflictIds().stream().map(Long::valueOf).toList();
-    ConflictResolver resolver = new ConflictResolver(connection);
     ConflictResolver.Result result =
         keep == Keep.WINNER || scope == Scope.ALL
             ? resolver.resolveIds(ids, keep)

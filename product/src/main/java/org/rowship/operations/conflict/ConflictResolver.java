@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.rowship.platform.database.ApplicationSettings;
@@ -27,6 +28,7 @@ public final class ConflictResolver {
   private static final String SINGLE_LOCK_TIMEOUT = "2s";
 
   private final Connection connection;
+  private long otherReplacedRowCount;
 
   /** The side of a conflict that the table keeps. */
   public enum Keep {
@@ -63,23 +65,27 @@ public final class ConflictResolver {
   }
 
   /**
-   * Keeps these losers. One whose winner is another change once its row is locked is skipped, and
-   * not counted.
+   * Keeps these losers. One is skipped, and not counted, if its winner is another change once its
+   * row is locked, or if it has destructive {@link SideEffects}.
    */
   Result replaceWinners(Map<Long, String> winningChangesById) throws SQLException {
     return resolveIds(
         winningChangesById.keySet().stream().sorted().toList(), Keep.LOSER, winningChangesById);
   }
 
+  /** Returns how many rows the kept losers have replaced through cascades and triggers. */
+  public long getOtherReplacedRowCount() {
+    return otherReplacedRowCount;
+  }
+
   private Result resolveIds(List<Long> ids, Keep keep, Map<Long, String> winningChangesById)
       throws SQLException {
     try {
-      resolveInTransaction(
-          ids,
-          keep,
-          winningChangesById,
-          ids.size() == 1 ? SINGLE_LOCK_TIMEOUT : BATCH_LOCK_TIMEOUT);
-      return new Result(ids.size(), 0, null);
+      if (resolveInTransaction(ids, keep, winningChangesById)) {
+        return new Result(ids.size(), 0, null);
+      } else if (ids.size() == 1) {
+        return Result.EMPTY;
+      }
     } catch (PSQLException e) {
       if (e.getServerErrorMessage() == null) {
         throw e;
@@ -90,10 +96,10 @@ public final class ConflictResolver {
             : new Result(
                 0, 1, "conflict " + ids.get(0) + ": " + e.getServerErrorMessage().getMessage());
       }
-      int middle = ids.size() / 2;
-      return resolveIds(ids.subList(0, middle), keep, winningChangesById)
-          .add(resolveIds(ids.subList(middle, ids.size()), keep, winningChangesById));
     }
+    int middle = ids.size() / 2;
+    return resolveIds(ids.subList(0, middle), keep, winningChangesById)
+        .add(resolveIds(ids.subList(middle, ids.size()), keep, winningChangesById));
   }
 
   /** Resolves a conflict and rolls back, so the result includes cascades and triggers. */
@@ -237,33 +243,66 @@ public final class ConflictResolver {
         .formatted(settings.formatStatement(true), lockTimeout, owner);
   }
 
-  private void resolveInTransaction(
-      List<Long> ids, Keep keep, Map<Long, String> winningChangesById, String lockTimeout)
-      throws SQLException {
-    runAsOwners(
-        ids,
-        keep,
-        lockTimeout,
-        batch ->
-            Sql.queryLong(
-                connection,
-                "SELECT pg_catalog.count(rowship.resolve_conflict(id, ?, winning_change)) FROM ROWS FROM (pg_catalog.unnest(?::bigint[]), pg_catalog.unnest(?::text[])) u (id, winning_change)",
-                keep.name().toLowerCase(Locale.ROOT),
-                Longs.toArray(batch.ids()),
-                batch.ids().stream().map(winningChangesById::get).toArray(String[]::new)));
+  /**
+   * Returns false, and changes nothing, if a loser in {@code winningChangesById} is destructive.
+   */
+  private boolean resolveInTransaction(
+      List<Long> ids, Keep keep, Map<Long, String> winningChangesById) throws SQLException {
+    Sql.Action resolution =
+        createOwnerAction(
+            ids,
+            keep,
+            ids.size() == 1 ? SINGLE_LOCK_TIMEOUT : BATCH_LOCK_TIMEOUT,
+            batch ->
+                Sql.queryLong(
+                    connection,
+                    "SELECT pg_catalog.count(rowship.resolve_conflict(id, ?, winning_change)) FROM ROWS FROM (pg_catalog.unnest(?::bigint[]), pg_catalog.unnest(?::text[])) u (id, winning_change)",
+                    keep.name().toLowerCase(Locale.ROOT),
+                    Longs.toArray(batch.ids()),
+                    batch.ids().stream().map(winningChangesById::get).toArray(String[]::new)));
+    if (keep == Keep.WINNER) {
+      runTransaction(resolution);
+      return true;
+    }
+    AtomicReference<SideEffects> acceptedEffects = new AtomicReference<>();
+    runTransaction(
+        () -> {
+          SideEffects effects = SideEffects.measureEffects(connection, ids, resolution);
+          if (effects.isDestructive() && !winningChangesById.isEmpty()) {
+            connection.rollback();
+          } else {
+            acceptedEffects.set(effects);
+          }
+        });
+    SideEffects effects = acceptedEffects.get();
+    if (effects != null) {
+      otherReplacedRowCount += effects.replacedRowCount();
+    }
+    return effects != null;
   }
 
   private void runAsOwners(List<Long> ids, Keep keep, String lockTimeout, BatchAction action)
       throws SQLException {
+    runTransaction(createOwnerAction(ids, keep, lockTimeout, action));
+  }
+
+  private Sql.Action createOwnerAction(
+      List<Long> ids, Keep keep, String lockTimeout, BatchAction action) throws SQLException {
     ApplicationSettings settings = ApplicationSettings.readDefaults(connection);
-    connection.setAutoCommit(false);
-    try {
+    return () -> {
       for (OwnerBatch batch : groupByOwner(ids)) {
         Sql.execute(
             connection,
             getOwnerSettings(keep == Keep.LOSER ? batch.owner() : "NONE", settings, lockTimeout));
         action.run(batch);
       }
+    };
+  }
+
+  private void runTransaction(Sql.Action action) throws SQLException {
+    connection.setAutoCommit(false);
+    try {
+      action.run();
       connection.commit();
     } finally {
       // Enabling auto-commit would commit what a failure has left.
