@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.FallbackTable;
+import org.rowship.core.token.AssumedAuthority;
 import org.rowship.core.token.FenceRequest;
 import org.rowship.core.token.ResumptionState;
 import org.rowship.core.token.TokenFence;
@@ -109,15 +110,13 @@ final class EarlyResumption {
         && FallbackTable.readOutdatedOffices(connection).isEmpty();
   }
 
+  /** The answer has each release that the head office has used before the fence, and each grant. */
   private void resumeIfFenced(ResumptionState state) throws SQLException {
     if (state == ResumptionState.SUSPENDED
         && answer != null
         && !hasLostChanges()
-        && FenceRequest.isAnswerApplied(
-            replication.getOrigin(),
-            context.getManagerId(),
-            answer,
-            replication.getAppliedVersionVector())) {
+        && new AssumedAuthority(replication.getOfficeId(), replication.getTopology())
+            .isCurrent(answer, replication.getAppliedVersionVector())) {
       context.pool().run(TokenResumption::resumeBehindFence);
     }
   }

@@ -37,7 +37,7 @@ final class EditRestorer {
   List<RowKey> restoreEdits(Connection connection, Table table, @Nullable Set<RowKey> keys)
       throws SQLException {
     List<HiddenEdits.Entry> entries =
-        HiddenEdits.findEntries(connection, table.schemaVersion(), keys);
+        HiddenEdits.findEntries(connection, table.schemaVersion(), keys, context.getManagerId());
     if (!entries.isEmpty()) {
       startJob(new HiddenEdits(entries));
     }
@@ -54,7 +54,7 @@ final class EditRestorer {
           restoreEdits(connection, table, null);
         }
       }
-      if (HiddenEdits.resolveEmptyTokens(connection) > 0) {
+      if (HiddenEdits.resolveTransfers(connection) > 0) {
         markPending();
       }
       connection.commit();

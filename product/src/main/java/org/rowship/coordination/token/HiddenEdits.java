@@ -10,6 +10,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
@@ -17,6 +19,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.conflict.Loser;
 import org.rowship.core.token.EmptyToken;
+import org.rowship.core.token.StaleRevocation;
 import org.rowship.core.token.StaleTransfer;
 import org.rowship.core.token.Token;
 import org.rowship.core.version.ChangeId;
@@ -27,24 +30,31 @@ import org.rowship.replication.apply.SlowPath;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.OutboxStore;
+import org.rowship.storage.store.RevokedRows;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.TombstoneStore;
 
 /**
- * Restores the edits that a {@link StaleTransfer} or an {@link EmptyToken} of this office has put
- * in the conflict log.
+ * Restores the edits that a {@link StaleTransfer}, a {@link StaleRevocation} or an {@link
+ * EmptyToken} of this office has put in the conflict log.
  */
 record HiddenEdits(List<Entry> entries) implements LocalJob {
   private static final int BATCH_KEY_COUNT = 100;
   private static final int JOB_ENTRY_COUNT = 500;
 
+  enum Cause {
+    STALE_TRANSFER,
+    STALE_REVOCATION,
+    EMPTY_TOKEN
+  }
+
   /** {@code edit} is without its values. */
-  record Entry(Stamp transfer, Change edit, boolean isEmptyToken) {
+  record Entry(Stamp transfer, Change edit, Cause cause) {
     Change createRestoration(Change editWithValues, ChangeId id) {
-      return isEmptyToken
-          ? EmptyToken.restoreRow(transfer, editWithValues, id)
-          : StaleTransfer.repeatTransfer(transfer, editWithValues, id);
+      return cause == Cause.STALE_TRANSFER
+          ? StaleTransfer.repeatTransfer(transfer, editWithValues, id)
+          : EmptyToken.restoreRow(transfer, editWithValues, id);
     }
   }
 
@@ -53,7 +63,7 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
    * searches all keys until one job is full.
    */
   static List<Entry> findEntries(
-      Connection connection, SchemaVersion table, @Nullable Collection<RowKey> keys)
+      Connection connection, SchemaVersion table, @Nullable Collection<RowKey> keys, int managerId)
       throws SQLException {
     List<Change> losers =
         Sql.query(
@@ -61,7 +71,7 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
             """
             SELECT %s FROM rowship.conflict_entry t
             WHERE t.table_id = ? AND t.is_head AND t.is_reported AND %s
-              AND (t.token_holder = t.origin >> 48 OR t.token_holder <> 0 AND t.token_epoch = 0)
+              AND t.token_holder <> 0
               AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id)
             """
                 .formatted(
@@ -80,39 +90,59 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
       tokens.values().removeIf(token -> !token.isUsable());
       List<Change> candidates =
           tokens.keySet().stream().map(key -> Iterables.get(losersByKey.get(key), 0)).toList();
-      for (Change winner :
-          Iterables.concat(
-              new RowStore(connection, table).readStamps(candidates, false),
-              new TombstoneStore(connection, table).readStamps(candidates))) {
+      List<Change> winners =
+          new ArrayList<>(new RowStore(connection, table).readStamps(candidates, false));
+      winners.addAll(new TombstoneStore(connection, table).readStamps(candidates));
+      Set<RowKey> revokedKeys =
+          winners.stream()
+                  .anyMatch(winner -> winner.stamp().tokenEpoch() >= Stamp.REVOCATION_EPOCH_STEP)
+              ? Set.copyOf(new TokenTable(connection, table).findRevokedKeys(winners))
+              : Set.of();
+      for (Change winner : winners) {
         losersByKey.get(winner.key()).stream()
-            .filter(
-                loser ->
-                    StaleTransfer.hidesEdit(winner.stamp(), loser.stamp())
-                        || EmptyToken.hidesRow(winner, loser))
-            .max(Comparator.comparing(Change::stamp))
-            .ifPresent(
-                loser ->
-                    entries.add(
-                        new Entry(winner.stamp(), loser, EmptyToken.hidesRow(winner, loser))));
+            .map(loser -> findEntry(winner, loser, revokedKeys.contains(winner.key()), managerId))
+            .flatMap(Optional::stream)
+            .max(Comparator.comparing(entry -> entry.edit().stamp()))
+            .ifPresent(entries::add);
       }
     }
     return entries;
   }
 
   /**
-   * Resolves the conflicts whose loser is an empty token of this office, and returns their number.
+   * {@code isRevoked} is whether this office has revoked the row, and nobody has edited it since.
    */
-  static int resolveEmptyTokens(Connection connection) throws SQLException {
+  private static Optional<Entry> findEntry(
+      Change winner, Change loser, boolean isRevoked, int managerId) {
+    Stamp transfer = winner.stamp();
+    if (StaleRevocation.outranksEdit(transfer, loser.stamp())
+        && (isRevoked || StaleRevocation.grantsOlderRow(transfer, loser.stamp(), managerId))) {
+      return Optional.of(new Entry(transfer, loser, Cause.STALE_REVOCATION));
+    } else if (EmptyToken.hidesRow(winner, loser)) {
+      return Optional.of(new Entry(transfer, loser, Cause.EMPTY_TOKEN));
+    }
+    return StaleTransfer.hidesEdit(transfer, loser.stamp())
+        ? Optional.of(new Entry(transfer, loser, Cause.STALE_TRANSFER))
+        : Optional.empty();
+  }
+
+  /**
+   * Resolves the conflicts whose loser is an empty token or a bare revocation of this office, and
+   * returns their number.
+   */
+  static int resolveTransfers(Connection connection) throws SQLException {
     return Sql.update(
         connection,
         """
         INSERT INTO rowship.resolution (conflict_id, keep, resolved_by)
         SELECT e.conflict_id, 'winner', 'rowship' FROM rowship.conflict_entry e
         WHERE e.table_id = ANY (ARRAY(SELECT table_id FROM rowship.replicated_table WHERE token)) AND e.is_head AND e.is_reported
-          AND e.row_values IS NULL AND e.edited_at = 'epoch' AND e.token_holder = rowship.get_office_id() AND NOT rowship.is_retired()
+          AND (e.row_values IS NULL AND e.edited_at = 'epoch' OR e.token_epoch >= %d AND %s)
+          AND e.token_holder = rowship.get_office_id() AND NOT rowship.is_retired()
           AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)
         ON CONFLICT DO NOTHING
-        """);
+        """
+            .formatted(Stamp.REVOCATION_EPOCH_STEP, RevokedRows.getCondition()));
   }
 
   @Override
@@ -138,6 +168,10 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
                 part -> SlowPath.mergeRows(transaction, part, merger));
         if (isApplied.get()) {
           OutboxStore.appendChanges(connection, List.of(change));
+          if (entry.cause() == Cause.STALE_REVOCATION) {
+            // The retired holder's next edit can follow.
+            RevokedRows.insertChange(connection, change);
+          }
         }
       }
     }

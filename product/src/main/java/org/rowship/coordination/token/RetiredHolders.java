@@ -2,6 +2,8 @@ package org.rowship.coordination.token;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -43,11 +45,11 @@ final class RetiredHolders {
         .collect(Collectors.toSet());
   }
 
-  /** Runs at the head office, while its tokens are not suspended. */
-  void returnTokens() throws SQLException {
-    Set<Integer> retiredIds = getRetiredIds(context.replication().getTopology());
-    scheduleRescan(retiredIds);
-    if (finishedIds.containsAll(retiredIds)) {
+  /** Runs at the head office. {@code retiredIds} are those whose tokens it may revoke now. */
+  void returnTokens(Connection connection, Set<Integer> retiredIds) throws SQLException {
+    scheduleRescan(getRetiredIds(context.replication().getTopology()));
+    boolean isScanDue = !finishedIds.containsAll(retiredIds);
+    if (!isScanDue && !hasTableToken(connection, retiredIds)) {
       return;
     }
     try (TokenStore store = new TokenStore(context, failures)) {
@@ -57,6 +59,7 @@ final class RetiredHolders {
             table.id() == TokenSql.TABLE_TOKEN_ID ? retiredIds : excludeFormerHeads(retiredIds);
         isFinished &=
             !TableTokens.hasTokens(table)
+                || !(isScanDue || table.id() == TokenSql.TABLE_TOKEN_ID)
                 || holderIds.isEmpty()
                 || returnTokens(store, table, holderIds);
       }
@@ -64,6 +67,16 @@ final class RetiredHolders {
         finishedIds.addAll(retiredIds);
       }
     }
+  }
+
+  /** An office that has missed a promotion returns a table token to the former head office. */
+  private boolean hasTableToken(Connection connection, Set<Integer> retiredIds)
+      throws SQLException {
+    return !retiredIds.isEmpty()
+        && !new TokenTable(
+                connection, context.getCatalog().getTable(TokenSql.TABLE_TOKEN_ID).schemaVersion())
+            .findKeysHeldBy(Ints.toArray(retiredIds), 1)
+            .isEmpty();
   }
 
   /**
@@ -93,7 +106,7 @@ final class RetiredHolders {
   /** Returns false if some rows were locked, or their transfers failed. */
   private boolean returnTokens(TokenStore store, Table table, Set<Integer> retiredIds)
       throws SQLException {
-    int[] officeIds = retiredIds.stream().mapToInt(Integer::intValue).toArray();
+    int[] officeIds = Ints.toArray(retiredIds);
     int managerId = context.replication().getOfficeId();
     while (true) {
       store.setLockTimeout(Duration.ZERO);

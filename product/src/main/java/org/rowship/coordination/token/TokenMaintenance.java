@@ -21,6 +21,7 @@ final class TokenMaintenance {
 
   private final TokenContext context;
   private final Suspension suspension;
+  private final RevocationCheck revocations;
   private final RetiredHolders retiredHolders;
   private final Runnable requestStep;
   private final EditRestorer restorer;
@@ -34,7 +35,12 @@ final class TokenMaintenance {
     this.suspension = suspension;
     this.requestStep = requestStep;
     restorer = new EditRestorer(context);
+    revocations = new RevocationCheck(context, suspension);
     retiredHolders = new RetiredHolders(context, restorer);
+  }
+
+  Set<Integer> findRevocableIds() {
+    return revocations.findRevocableIds();
   }
 
   /** Returns the table tokens that this office had at the last run. */
@@ -96,8 +102,8 @@ final class TokenMaintenance {
       if (!tableTokens.isEmpty()) {
         requestStep.run();
       }
-    } else if (suspension.isCaughtUp()) {
-      retiredHolders.returnTokens();
+    } else {
+      retiredHolders.returnTokens(connection, findRevocableIds());
     }
   }
 }

@@ -138,6 +138,26 @@ final class TokenTable {
         limit);
   }
 
+  /** Returns the keys of those {@code winners} that repeat an edit in {@link RevokedRows}. */
+  List<RowKey> findRevokedKeys(List<Change> winners) throws SQLException {
+    ChangeRelation relation =
+        ChangeRelation.ofKeys(schemaVersion, winners)
+            .withBytes("key", change -> change.key().image())
+            .withStamp();
+    return Sql.query(
+        connection,
+        "SELECT u.n FROM %s, LATERAL (SELECT %s AS table_id, u.edited_at, u.key, (SELECT %s FROM %s t WHERE %s) AS row_values) e WHERE %s"
+            .formatted(
+                getKeySource(relation),
+                schemaVersion.tableId(),
+                schemaVersion.getValuesImage("t"),
+                schemaVersion.tableName(),
+                keyMatch,
+                RevokedRows.getCondition()),
+        row -> winners.get(row.getInt(1)).key(),
+        relation.getParameters());
+  }
+
   /** Transfers tokens of live rows, and returns the transfers that happened. */
   List<Transfer> transferRows(List<Transfer> transfers, boolean waitsForLocks) throws SQLException {
     ChangeRelation relation = createTransferRelation(transfers);

@@ -129,6 +129,7 @@ final class TokenWorker {
       Set<RowKey> tableTokens = maintenance.getTableTokens();
       keys.addAll(tableTokens);
       hasActiveKeys = !keys.isEmpty() || !holds.isEmpty();
+      Set<Integer> revocableIds = maintenance.findRevocableIds();
       Actions actions =
           node.runStep(
               new Observation(
@@ -143,6 +144,7 @@ final class TokenWorker {
                   suspension.isSuspended(),
                   node.needsChangeCounter() ? readChangeCounter() : 0,
                   RetiredHolders.getRetiredIds(context.replication().getTopology()),
+                  revocableIds,
                   failures.getTransfers()));
       blocked.retainTransfers(actions.getTransfers());
       return actions;

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.rowship.core.token.AssumedAuthority;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.RecoveryScope;
-import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -77,6 +77,7 @@ public final class FenceRounds {
     requiredIds.removeAll(destroyedIds);
     Set<Integer> silentIds = new TreeSet<>();
     Set<Integer> aheadIds = new TreeSet<>();
+    AssumedAuthority authority = new AssumedAuthority(officeId, scope.topology(), destroyedIds);
     boolean isStable = true;
     for (int id : getRequiredIds()) {
       FenceReport report = reports.get(id);
@@ -88,9 +89,12 @@ public final class FenceRounds {
         continue;
       }
       isStable &= isStable(id, report.recovery());
-      VersionVector missing = report.recovery().versionVector().subtract(applied);
-      if (report.migrationVersion() > migrationVersion
-          || !missing.filterOffices(author -> isAwaited(author, id, scope)).isEmpty()) {
+      VersionVector held = report.recovery().versionVector();
+      if (id == officeId) {
+        // Its applications keep committing.
+        held = held.filterOffices(authorId -> authorId != officeId);
+      }
+      if (report.migrationVersion() > migrationVersion || !authority.isCurrent(held, applied)) {
         aheadIds.add(id);
       }
     }
@@ -105,16 +109,5 @@ public final class FenceRounds {
         && earlierReports.entrySet().stream()
             .filter(peer -> requiredIds.contains(peer.getKey()) || peer.getKey() == officeId)
             .noneMatch(peer -> report.hasStaleLink(reporterId, peer.getKey(), peer.getValue()));
-  }
-
-  /**
-   * No working office's backlog delays the promotion. The retired offices include the former head
-   * offices, and an old disk of this office can lack its own promotion.
-   */
-  private boolean isAwaited(int authorId, int reporterId, RecoveryScope scope) {
-    Office author = scope.topology().findOffice(authorId);
-    return destroyedIds.contains(authorId)
-        || (author != null && author.retired())
-        || (authorId == officeId && reporterId != officeId);
   }
 }

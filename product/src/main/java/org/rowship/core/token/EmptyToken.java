@@ -30,7 +30,7 @@ public final class EmptyToken {
    */
   public static Change restoreRow(Stamp token, Change row, ChangeId id) {
     long epoch = token.tokenEpoch() + 1;
-    long rowVersion = row.stamp().version();
+    long rowVersion = row.stamp().withoutTransfers().version();
     long version = Stamp.countTransfers(epoch) + (rowVersion == 0 ? -1 : rowVersion);
     Stamp stamp = new Stamp(id, version, row.stamp().editedAtMicros(), token.tokenHolder(), epoch);
     return new Change(row.key(), row.schemaVersionId(), row.values(), stamp, row.id());

@@ -1,7 +1,6 @@
 package org.rowship.core.token;
 
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -45,17 +44,5 @@ public record FenceRequest(
   public boolean canReplace(@Nullable TokenFence stored) {
     long storedOrigin = stored == null ? 0 : stored.origin();
     return storedOrigin == previousOrigin || (fence != null && storedOrigin == fence.origin());
-  }
-
-  /**
-   * Returns whether the office {@code origin} can use its tokens. It then has each release that the
-   * head office has used before the fence, and each grant.
-   *
-   * @param answer all that the head office {@code headId} had once it had stored the fence
-   */
-  public static boolean isAnswerApplied(
-      long origin, int headId, VersionVector answer, VersionVector applied) {
-    return applied.containsAll(
-        answer.filterOffices(id -> id == headId || id == ChangeId.getOfficeId(origin)));
   }
 }

@@ -13,6 +13,7 @@ import org.rowship.core.change.RowKey;
  * @param tableTokens the table tokens that may rest here, and return to the manager when unused
  * @param tokens omits the keys that could not be read
  * @param changeCounter the last value drawn from this office's change counter
+ * @param revocableIds the retired offices whose changes the manager has; see {@link RevocationGate}
  * @param failedTransfers those whose last attempt raised an error other than a lock failure
  */
 public record Observation(
@@ -24,4 +25,5 @@ public record Observation(
     boolean isSuspended,
     long changeCounter,
     Set<Integer> retiredIds,
+    Set<Integer> revocableIds,
     Set<Transfer> failedTransfers) {}

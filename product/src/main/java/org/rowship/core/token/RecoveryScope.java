@@ -24,21 +24,18 @@ import org.rowship.core.version.VersionVector;
  */
 public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
   /**
-   * Compares {@code applied} with the reports. The tokens of {@code officeId} wait only for its own
-   * changes, which alone can have moved them, and for the head office's, which list the moves. So
-   * no other office's backlog delays them.
+   * Compares {@code applied} with the reports. The tokens of {@code officeId} wait only for the
+   * changes of its {@link AssumedAuthority}.
    */
   public RecoveryProgress getProgress(
       int officeId, Map<Integer, RecoveryReport> reports, VersionVector applied) {
-    int headId = topology.getHead().id();
+    AssumedAuthority authority = new AssumedAuthority(officeId, topology);
     List<Integer> pendingIds = new ArrayList<>();
     boolean isCaughtUp = true;
     for (int id : findRequiredIds(officeId, reports)) {
       RecoveryReport report = reports.get(id);
-      VersionVector missing = report == null ? null : report.versionVector().subtract(applied);
-      isCaughtUp &= missing != null && missing.isEmpty();
-      if (missing == null
-          || !missing.filterOffices(author -> author == officeId || author == headId).isEmpty()) {
+      isCaughtUp &= report != null && applied.containsAll(report.versionVector());
+      if (report == null || !authority.isCurrent(report.versionVector(), applied)) {
         pendingIds.add(id);
       }
     }

@@ -159,6 +159,8 @@ final class TokenManager {
       // An old disk could show the retired holder of a token that was since taken back.
       if (observation.isSuspended()) {
         return new WaitCause(Kind.SUSPENDED, officeId);
+      } else if (!observation.revocableIds().contains(holderId)) {
+        return new WaitCause(Kind.IN_TRANSIT, holderId);
       }
       Transfer revocation = new Transfer(key, token, officeId, true);
       actions.getTransfers().add(revocation);

@@ -82,8 +82,8 @@ final class SimulatedFences {
   }
 
   private boolean mayResume(SimulatedOffice office) {
-    return (FenceRequest.isAnswerApplied(
-                office.origin, HEAD_ID, office.fenceAnswer, office.disk.applied)
+    return (new AssumedAuthority(office.id, simulation.configured)
+                .isCurrent(office.fenceAnswer, office.disk.applied)
             || simulation.defect == Defect.FENCE_ANSWER_IS_IGNORED)
         && (office.getTableTokenHolder() != office.id
             || simulation.defect == Defect.TABLE_TOKEN_HOLDER_RESUMES_EARLY);

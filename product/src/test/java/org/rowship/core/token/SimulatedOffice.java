@@ -201,6 +201,7 @@ final class SimulatedOffice {
                 isSuspended(),
                 disk.changeCounter,
                 simulation.retiredIds,
+                simulation.retiredIds,
                 Set.of()));
     List<Runnable> phases =
         List.of(

@@ -64,7 +64,7 @@ final class TokenSimulation {
   /** Null unless each restart, also from an old disk, may resume behind a fence. */
   SimulatedFences fences;
 
-  private Topology configured;
+  Topology configured;
 
   /** Has the uplinks in use as parents. */
   private Topology topology;

@@ -57,6 +57,7 @@ class WaitCauseTest {
                         false,
                         0,
                         Set.of(),
+                        Set.of(),
                         Set.of()));
         for (var entry : actions.getMessages().entrySet()) {
           nodes.get(entry.getKey()).receiveMessages(officeId, entry.getValue(), nowMillis);

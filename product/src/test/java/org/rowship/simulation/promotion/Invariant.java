@@ -9,6 +9,8 @@ enum Invariant {
    * the transfers of its token form one chain.
    */
   ONE_WRITER,
+  /** The head office revokes a token only on the newest row that a running office has. */
+  CURRENT_REVOCATION,
   /** Those offices have no two migrations with one version. */
   UNIQUE_MIGRATIONS,
   /** An office halts only if one with an old disk has met a replaced or fenced head office. */

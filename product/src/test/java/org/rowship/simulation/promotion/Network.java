@@ -5,10 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.promotion.UnacceptedHistory;
+import org.rowship.core.token.RecoveryProgress;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.RecoveryScope;
 import org.rowship.core.topology.FallbackRow;
@@ -153,21 +155,37 @@ final class Network {
     }
   }
 
-  /** Models the suspension after a database start, with simultaneous reports. */
   void resumeTokens(Server server) {
+    RecoveryProgress progress = findRecoveryProgress(server);
+    server.isCaughtUp = progress != null && progress.isCaughtUp();
+  }
+
+  /**
+   * Models the suspension after a database start, with simultaneous reports. Returns null if a
+   * required office does not answer.
+   */
+  @Nullable RecoveryProgress findRecoveryProgress(Server server) {
     RecoveryScope scope = server.disk.getScope();
     Map<Integer, RecoveryReport> reports = new HashMap<>(Map.of(server.id, server.createReport()));
     for (int size = 0; size != reports.size(); ) {
       size = reports.size();
       for (int id : scope.findRequiredIds(server.id, reports)) {
         if (!callOffice(server, servers.get(id))) {
-          return;
+          return null;
         }
-        reports.put(id, servers.get(id).createReport());
+        RecoveryReport report = servers.get(id).createReport();
+        reports.put(
+            id,
+            hasFault(PlantedFault.RESUMPTION_IGNORES_RETIRED_OFFICES)
+                ? new RecoveryReport(
+                    report.sessionId(),
+                    report.isResumed(),
+                    Set.of(),
+                    report.versionVector().filterOffices(authorId -> !server.isRetired(authorId)))
+                : report);
       }
     }
-    server.isCaughtUp =
-        scope.getProgress(server.id, reports, server.disk.getVersionVector()).isCaughtUp();
+    return scope.getProgress(server.id, reports, server.disk.getVersionVector());
   }
 
   /** The holder releases the token. The head office grants it, or revokes it from a retired one. */
@@ -184,7 +202,7 @@ final class Network {
     }
   }
 
-  private void addChange(Server server, long epoch, int holderId) {
+  void addChange(Server server, long epoch, int holderId) {
     server.disk.addChange(
         new Disk.Change(
             createId(server.id), server.disk.getToken().id(), epoch, holderId, null, List.of()));

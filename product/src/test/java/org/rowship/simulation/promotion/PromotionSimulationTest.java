@@ -28,12 +28,27 @@ class PromotionSimulationTest {
     }
   }
 
+  @Test
+  void revocationsRepeatTheNewestRow() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      try {
+        new RevocationSimulation(seed, null).run();
+      } catch (Invariant.Violation e) {
+        throw new AssertionError("seed " + seed + " fails", e);
+      }
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(PlantedFault.class)
   void catchesThePlantedFault(PlantedFault fault) {
     for (long seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        new PromotionSimulation(seed, fault).run();
+        if (fault.invariant == Invariant.CURRENT_REVOCATION) {
+          new RevocationSimulation(seed, fault).run();
+        } else {
+          new PromotionSimulation(seed, fault).run();
+        }
       } catch (Invariant.Violation e) {
         if (e.invariant == fault.invariant) {
           return;

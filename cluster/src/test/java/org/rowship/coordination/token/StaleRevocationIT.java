@@ -1,0 +1,101 @@
+package org.rowship.coordination.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.coordination.token.TokenClient.formatKeys;
+
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** A destroyed holder is retired while the head office lacks edits that its hub has. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class StaleRevocationIT {
+  private static final String READ_VALUES =
+      "SELECT string_agg(id || '=' || value, ' ' ORDER BY id) FROM rate WHERE id > 1";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN + "depot-2: {id: 4, parent: hub-1}\nbranch: {id: 5, parent: head}",
+              "rate: {token: true}\nitem: {}",
+              "CREATE TABLE rate (id int PRIMARY KEY, value int DEFAULT 0); CREATE TABLE item (id int PRIMARY KEY, value int)")
+          .withSeed(
+              "INSERT INTO rate SELECT generate_series(1, 6); INSERT INTO item VALUES (1, 0)");
+
+  private final TokenClient head = new TokenClient(cluster, "head");
+
+  @Test
+  @Order(1)
+  void revocationWaitsForTheEditsOfTheRetiredOffice() throws Exception {
+    new TokenClient(cluster, "depot-1").acquire("rate", formatKeys(1));
+    try (Connection locker = cluster.connect("head")) {
+      // The lock keeps the head office from applying the depot's changes.
+      Sql.execute(locker, "BEGIN; SELECT FROM item FOR UPDATE");
+      cluster.execute(
+          "depot-1", "UPDATE item SET value = 1; UPDATE rate SET value = 100 WHERE id = 1");
+      cluster.waitUntilValue("hub-1", "SELECT value FROM rate WHERE id = 1", 100);
+      retireOffice("depot-1");
+      head.assertFailure(TokenClient.createCall("rate", formatKeys(1), "7s"), "RS002", "");
+      Sql.execute(locker, "COMMIT");
+    }
+    head.acquire("rate", formatKeys(1));
+    head.execute("UPDATE rate SET value = value + 1 WHERE id = 1");
+    cluster.waitUntilValue("hub-1", "SELECT value FROM rate WHERE id = 1", 101);
+    assertThat(
+            cluster.queryStrings(
+                "head", "SELECT state FROM rowship.conflict WHERE row_key = '{\"id\": 1}'"))
+        .isEmpty();
+  }
+
+  @Test
+  @Order(2)
+  void editsThatAnUnreachableHubHadAreRestoredUnlessTheRowWasEditedSince() throws Exception {
+    new TokenClient(cluster, "depot-2").acquire("rate", formatKeys(2, 3, 4, 5, 6));
+    cluster.execute("depot-2", "DELETE FROM rate WHERE id = 6");
+    cluster.waitUntilValue("head", READ_VALUES, "2=0 3=0 4=0 5=0");
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.kill("branch", ProcessKind.AGENT);
+    cluster.execute(
+        "depot-2", "UPDATE rate SET value = 50 WHERE id > 1; INSERT INTO rate VALUES (6, 50)");
+    cluster.execute(
+        "depot-2", "UPDATE rate SET value = 100 WHERE id > 1; DELETE FROM rate WHERE id = 5");
+    cluster.waitUntilValue("hub-1", READ_VALUES, "2=100 3=100 4=100 6=100");
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.kill("depot-2", ProcessKind.BOTH);
+    cluster.start("head", ProcessKind.AGENT);
+    cluster.start("branch", ProcessKind.AGENT);
+    retireOffice("depot-2");
+    head.acquire("rate", formatKeys(2, 3, 5, 6));
+    head.execute("UPDATE rate SET value = 7 WHERE id = 3");
+    new TokenClient(cluster, "branch").acquire("rate", formatKeys(4));
+
+    cluster.start("hub-1", ProcessKind.AGENT);
+
+    for (String office : List.of("head", "hub-1", "branch")) {
+      cluster.waitUntilValue(office, READ_VALUES, "2=100 3=7 4=100 6=100");
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(
+                      cluster.queryStrings(
+                          office,
+                          "SELECT concat(row_key ->> 'id', '=', losing_row ->> 'value') FROM rowship.conflict WHERE state = 'open'"))
+                  .containsExactly("3=100"));
+    }
+    cluster.execute("branch", "UPDATE rate SET value = 101 WHERE id = 4");
+    head.execute("UPDATE rate SET value = 101 WHERE id = 2");
+    cluster.waitUntilValue("hub-1", READ_VALUES, "2=101 3=7 4=101 6=100");
+  }
+
+  private static void retireOffice(String office) throws Exception {
+    cluster.kill(office, ProcessKind.BOTH);
+    cluster.runCommand("office", "retire", office).assertSuccess();
+  }
+}
