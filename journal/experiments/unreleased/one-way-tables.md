@@ -10,7 +10,7 @@ rowship table set-writers rate --all-offices
 ```
 
 At any other office, a write of a row fails at once with SQLSTATE `RS004`, and the message names the writers. That includes `COPY`, `MERGE`,
-a trigger's write, and a cascade from another table. A list needs release 0.4.0 at every office.
+a trigger's write, and a cascade from another table. A list needs release 0.5.0 at every office.
 
 A new list takes effect at each office when it runs that migration, and `rowship wait` waits for all. Until then the office writes under
 the old list, and **those edits replicate as usual**, however late they arrive. The same holds for an office that is restored to

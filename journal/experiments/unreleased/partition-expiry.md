@@ -3,7 +3,7 @@
 `DELETE` leaves a [tombstone](../../../docs/retention.md#what-is-kept-for-good) for each row at every office. To remove old data instead, partition the
 table, for example by month, and expire its old partitions. That sends no row, leaves no tombstone, and frees the disk space at once.
 
-Run the command at the head office. Every office needs release 0.4.0 or later.
+Run the command at the head office. Every office needs release 0.5.0 or later.
 
 ```sh
 rowship partition expire scan_2026_01 --dry-run         # its rows and size, and what refers to it

@@ -36,7 +36,7 @@ CREATE TABLE scan (
 depots that no longer hold it, and arrives at the new one, with its scans. Keep `UNIQUE (id)`, so that an ID cannot exist with two routes.
 Index each scope column, so that a parent finds a small depot's rows without reading the whole table.
 
-In a running network, upgrade every office to release 0.4.0 first. Then use these commands:
+In a running network, upgrade every office to release 0.5.0 first. Then use these commands:
 
 ```sh
 rowship table add pallet --scope from_site,to_site

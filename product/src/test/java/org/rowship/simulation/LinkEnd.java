@@ -139,6 +139,11 @@ final class LinkEnd implements Link {
   }
 
   @Override
+  public boolean hasFormat(int minVersion) {
+    return true;
+  }
+
+  @Override
   public int getPeerId() {
     return peerId;
   }

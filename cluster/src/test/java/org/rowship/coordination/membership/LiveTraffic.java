@@ -35,7 +35,7 @@ public final class LiveTraffic implements AutoCloseable {
   }
 
   /** Stops, and checks that all {@code offices} get each edit, with equal copies and conflicts. */
-  void assertDelivered(List<String> offices) throws SQLException {
+  public void assertDelivered(List<String> offices) throws SQLException {
     close();
     assertThat((Object) failure).isNull();
     Waits.waitUntilAsserted(

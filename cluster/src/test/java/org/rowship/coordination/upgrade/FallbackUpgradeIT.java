@@ -38,7 +38,7 @@ class FallbackUpgradeIT {
       assertThat(cluster.queryLong("head", COUNT_ROWS)).isZero();
       cluster
           .runCommand("partition", "expire", "scan_1")
-          .assertFailure("hub-2 may run a release before 0.4.0");
+          .assertFailure("hub-2 may run a release before 0.5.0");
 
       cluster.upgradeOffice("hub-2");
       for (String hub : List.of("hub-1", "hub-2")) {

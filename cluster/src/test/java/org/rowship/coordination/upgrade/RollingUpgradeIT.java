@@ -1,8 +1,5 @@
 package org.rowship.coordination.upgrade;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.rowship.cluster.ProcessKind.BOTH;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -80,13 +77,7 @@ class RollingUpgradeIT {
       cluster.upgradeOffice("hub-1");
       traffic.assertDelivered();
     }
-    cluster.waitUntilConverged();
-    Path upgradedSchema = SchemaDump.dumpSchema(cluster, "hub-1");
-    cluster.deleteDisk("hub-1");
-    cluster.start("hub-1", BOTH);
-    cluster.waitUntilValue("hub-1", "SELECT has_rows::text FROM rowship.local_state", true);
-    cluster.waitUntilConverged();
-    assertThat(upgradedSchema).hasSameTextualContentAs(SchemaDump.dumpSchema(cluster, "hub-1"));
+    UpgradeSteps.assertSchemaEqualsAFreshOne(cluster, "hub-1");
   }
 
   @Test

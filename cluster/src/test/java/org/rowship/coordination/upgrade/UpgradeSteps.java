@@ -2,6 +2,7 @@ package org.rowship.coordination.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.cluster.ProcessKind.AGENT;
+import static org.rowship.cluster.ProcessKind.BOTH;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import org.rowship.coordination.membership.LiveTraffic;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
-/** The steps that the upgrades from formats 2 and 3 share. */
+/** The steps that the upgrades from formats 2 to 4 share. */
 final class UpgradeSteps {
   /** The public views, on each of which depot-1 gets a view with the prefix {@code own_}. */
   static final List<String> VIEWS =
@@ -151,6 +152,17 @@ final class UpgradeSteps {
     cluster.waitUntilValue(
         "hub-1", "SELECT kept FROM rowship.conflict WHERE table_name LIKE '%stock'", "merged");
     cluster.applyMigration("ALTER TABLE event RENAME note TO remark").assertSuccess();
+  }
+
+  /** Rebuilds {@code office}, which has been upgraded. */
+  static void assertSchemaEqualsAFreshOne(TestCluster cluster, String office) throws Exception {
+    cluster.waitUntilConverged();
+    Path upgradedSchema = SchemaDump.dumpSchema(cluster, office);
+    cluster.deleteDisk(office);
+    cluster.start(office, BOTH);
+    cluster.waitUntilValue(office, "SELECT has_rows::text FROM rowship.local_state", true);
+    cluster.waitUntilConverged();
+    assertThat(upgradedSchema).hasSameTextualContentAs(SchemaDump.dumpSchema(cluster, office));
   }
 
   static void restoreAndUpgradeDepot(TestCluster cluster, Path dump) throws Exception {

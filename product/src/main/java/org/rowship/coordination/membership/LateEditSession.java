@@ -53,7 +53,7 @@ public final class LateEditSession implements LinkListener {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_INBOX_BYTES = 48 << 20;
-  private static final int COLUMN_NAMES_FORMAT = 4;
+  private static final int COLUMN_NAMES_FORMAT = 5;
 
   private final LocalOffice local;
   private final ConnectionPool pool;

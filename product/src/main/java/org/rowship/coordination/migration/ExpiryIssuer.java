@@ -97,9 +97,9 @@ public final class ExpiryIssuer {
   }
 
   private static List<String> describeOutdatedOffices(Connection connection) throws SQLException {
-    return Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices(4))").stream()
+    return Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices(5))").stream()
         .map(
-            "%s may run a release before 0.4.0, which cannot expire a partition; upgrade, start or retire it"
+            "%s may run a release before 0.5.0, which cannot expire a partition; upgrade, start or retire it"
                 ::formatted)
         .toList();
   }

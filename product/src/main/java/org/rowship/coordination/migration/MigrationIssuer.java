@@ -222,7 +222,7 @@ public final class MigrationIssuer {
     precondition.check(connection, change, transaction.getCatalog());
     if (change.writerChange() != null
         || change.addedTables().stream().anyMatch(table -> !table.writers().admitsAll())) {
-      OfficeReleases.requireFormat4(connection, "a list of writers");
+      OfficeReleases.requireFormat5(connection, "a list of writers");
     }
     Map<Integer, String> removedDigests =
         options.isDryRun()

@@ -126,7 +126,7 @@ public interface HistoryStore {
   /** Deletes the request, and publishes its staged rows except {@code proven} as conflicts. */
   void publishDispute(long requestId, VersionVector proven) throws SQLException;
 
-  /** Returns whether an active office runs a format before 4. */
+  /** Returns whether an active office runs a format before 5. */
   boolean hasOutdatedOffices() throws SQLException;
 
   boolean hasRows() throws SQLException;

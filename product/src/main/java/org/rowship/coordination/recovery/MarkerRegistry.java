@@ -84,7 +84,7 @@ final class MarkerRegistry {
   }
 
   private void createOwnMarker(VersionVector snapshotChanges) throws SQLException {
-    // An office of format 3 would pass the changes on without their marker.
+    // An office before format 5 would pass the changes on without their marker.
     if (context.stores().call(HistoryStore::hasOutdatedOffices)) {
       return;
     }

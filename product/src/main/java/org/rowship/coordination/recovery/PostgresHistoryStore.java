@@ -392,7 +392,7 @@ public record PostgresHistoryStore(Connection connection) implements HistoryStor
 
   @Override
   public boolean hasOutdatedOffices() throws SQLException {
-    return Sql.queryBoolean(connection, "SELECT rowship.get_outdated_offices(4) <> '{}'");
+    return Sql.queryBoolean(connection, "SELECT rowship.get_outdated_offices(5) <> '{}'");
   }
 
   @Override

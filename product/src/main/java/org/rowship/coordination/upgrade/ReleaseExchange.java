@@ -35,7 +35,7 @@ public final class ReleaseExchange {
 
   /**
    * @param isDelta whether a request has only what has changed since the link's last one. Its reply
-   *     then has only the entries that supersede those. Null before format 4
+   *     then has only the entries that supersede those. Null before format 5
    */
   record Releases(List<OfficeRelease> offices, @Nullable Boolean isDelta) {}
 

@@ -1,11 +1,14 @@
 package org.rowship.core.codec;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.ChangeKind;
 
@@ -14,9 +17,14 @@ import org.rowship.core.change.ChangeKind;
  * skippable frame after its zstd frame. Every zstd decoder ignores such a frame (RFC 8878), so
  * format 3 can read and relay the block. A block without a specified kind or a mask has none.
  *
- * <p>For each specified kind, the content has the distance from the previous one's change, and the
- * new key or an empty string. For each change it then has the index of its mask, and the mask
- * itself at its first use.
+ * <p>The content is that of format 4. For each specified kind, it has the distance from the
+ * previous one's change, and the new key or an empty string.
+ *
+ * <p>The masks are in a second skippable frame, after the zstd frame of the kinds, where format 4
+ * ignores them. That zstd frame cannot be empty, so a block without kinds has a placeholder: {@link
+ * ChangeKind#EDIT} for a change that cannot be a transfer, which has no effect in format 4. The
+ * second frame states whether it does. For each change it then has the index of its mask, and the
+ * mask itself at its first use.
  */
 final class BlockTrailer {
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
@@ -28,47 +36,72 @@ final class BlockTrailer {
 
   /** Validates the trailer of {@code block}, which has been decompressed. */
   BlockTrailer(byte[] block, int changeCount) {
-    int start = Compression.findFrameEnd(block);
-    if (start == block.length) {
+    byte[] kindBytes = readSkippableFrame(block);
+    if (kindBytes == null) {
       return;
     }
+    readKinds(Compression.decompress(kindBytes, changeCount * MAX_ENTRY_BYTES), changeCount);
+    byte[] maskBytes = readSkippableFrame(kindBytes);
+    if (maskBytes != null) {
+      Decoder content = Compression.decompress(maskBytes, changeCount * MAX_ENTRY_BYTES);
+      if (content.readBoolean()) {
+        kindsByIndex.clear();
+      }
+      readMasks(content, changeCount);
+    }
+  }
+
+  /** Returns an empty array if no change has a specified kind or a mask. */
+  static byte[] encode(List<Change> changes) {
+    Encoder kinds = new Encoder();
+    writeKinds(changes, kinds);
+    boolean lacksKinds = kinds.getSize() == 0;
+    boolean hasMasks = Iterables.any(changes, change -> change.unchangedColumns() != 0);
+    if (hasMasks && lacksKinds) {
+      // Masks are only hints, so a block without a suitable change omits them.
+      int index = Iterables.indexOf(changes, change -> !change.stamp().mayBeTransfer());
+      if (index >= 0) {
+        kinds.writeUnsigned(index).writeString("");
+      }
+    }
+    if (kinds.getSize() == 0) {
+      return new byte[0];
+    } else if (!hasMasks) {
+      return createSkippableFrame(Compression.compress(kinds));
+    }
+    Encoder maskContent = new Encoder(changes.size() + 32).writeBoolean(lacksKinds);
+    writeMasks(changes, maskContent);
+    return createSkippableFrame(
+        Bytes.concat(
+            Compression.compressToFrame(kinds),
+            createSkippableFrame(Compression.compress(maskContent))));
+  }
+
+  private static byte[] createSkippableFrame(byte[] content) {
+    return ByteBuffer.allocate(HEADER_BYTES + content.length)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(SKIPPABLE_FRAME_MAGIC)
+        .putInt(content.length)
+        .put(content)
+        .array();
+  }
+
+  /** Returns the content that follows the zstd frame of the valid {@code compressed}, or null. */
+  private static byte @Nullable [] readSkippableFrame(byte[] compressed) {
+    int start = Compression.findFrameEnd(compressed);
+    if (start == compressed.length) {
+      return null;
+    }
     ByteBuffer frame =
-        ByteBuffer.wrap(block, start, block.length - start).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer.wrap(compressed, start, compressed.length - start)
+            .order(ByteOrder.LITTLE_ENDIAN);
     if (frame.remaining() < HEADER_BYTES
         || frame.getInt() != SKIPPABLE_FRAME_MAGIC
         || frame.getInt() != frame.remaining()) {
       throw new MalformedDataException(
           "a block has bytes after its zstd frame that are no trailer");
     }
-    Decoder content =
-        Compression.decompress(
-            Arrays.copyOfRange(block, frame.position(), block.length),
-            changeCount * MAX_ENTRY_BYTES);
-    readKinds(content, changeCount);
-    readMasks(content, changeCount);
-  }
-
-  /** Returns an empty array if no change has a specified kind or a mask. */
-  static byte[] encode(List<Change> changes) {
-    int kindCount = 0;
-    long maskUnion = 0;
-    for (Change change : changes) {
-      kindCount += change.kind().isEdit() ? 1 : 0;
-      maskUnion |= change.unchangedColumns();
-    }
-    if (kindCount == 0 && maskUnion == 0) {
-      return new byte[0];
-    }
-    Encoder content = new Encoder(changes.size() + 32).writeUnsigned(kindCount);
-    writeKinds(changes, content);
-    writeMasks(changes, content);
-    byte[] compressed = Compression.compress(content);
-    return ByteBuffer.allocate(HEADER_BYTES + compressed.length)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putInt(SKIPPABLE_FRAME_MAGIC)
-        .putInt(compressed.length)
-        .put(compressed)
-        .array();
+    return Arrays.copyOfRange(compressed, frame.position(), compressed.length);
   }
 
   ChangeKind getKind(int index) {
@@ -112,16 +145,14 @@ final class BlockTrailer {
   }
 
   private void readKinds(Decoder content, int changeCount) {
-    int index = 0;
-    for (int count = content.readInt("a kind count", changeCount); count > 0; count--) {
+    for (int index = 0; content.hasRemaining(); index++) {
       index += content.readInt("the distance of a change kind", changeCount);
       if (index >= changeCount) {
         throw new MalformedDataException(
             "a block has a kind for change " + index + " of " + changeCount);
       }
       String newKey = content.readString();
-      kindsByIndex.put(
-          index++, newKey.isEmpty() ? ChangeKind.EDIT : ChangeKind.ofKeyChange(newKey));
+      kindsByIndex.put(index, newKey.isEmpty() ? ChangeKind.EDIT : ChangeKind.ofKeyChange(newKey));
     }
   }
 

@@ -27,7 +27,7 @@ public final class FrameCompressor implements AutoCloseable {
   }
 
   /**
-   * Only a peer of format 4 can read the result.
+   * Only a peer of format 5 can read the result.
    *
    * @param sectionEnds ascending offsets at which the distribution of the bytes changes. Each
    *     section gets its own zstd block, and so its own Huffman table

@@ -8,7 +8,7 @@ enum FrameStream {
   /** A larger frame consists mostly of blocks, which are compressed already. */
   FAST(/* frameType= */ 127, /* level= */ 1, /* windowLog= */ 15, /* maxPlainBytes= */ 24 << 10),
 
-  /** Its frames have uncompressed values. It needs format 4. */
+  /** Its frames have uncompressed values. It needs format 5. */
   THIN(/* frameType= */ 126, /* level= */ 7, /* windowLog= */ 17, /* maxPlainBytes= */ 4 << 20);
 
   /** The first byte of a compressed frame. No message has this type. */

@@ -53,9 +53,13 @@ public record History(
     }
   }
 
-  /** Returns false for a peer of format 3, and for the session with a retired office. */
+  /** Returns false for a peer before format 5, and for the session with a retired office. */
   public boolean passesMarkers() {
     return !markerDigests.isEmpty();
+  }
+
+  public History withoutMarkers() {
+    return new History(samples, movedOfficeIds, unacknowledged, pendingClaims, Map.of());
   }
 
   /** Returns the samples that {@link #getContradictedChanges} reads as {@code changes}. */
@@ -112,13 +116,15 @@ public record History(
     encodeSamples(samples, output);
     output.writeUnsigned(movedOfficeIds.size());
     movedOfficeIds.forEach(output::writeUnsigned);
-    // Format 3 sends no vectors, and ignores those of office 0.
-    output.writeUnsigned(VECTOR_COUNT);
+    // Format 3 sends no vectors, and ignores those of office 0. Format 4 refuses a third one.
+    output.writeUnsigned(passesMarkers() ? VECTOR_COUNT : VECTOR_COUNT - 1);
     output.writeUnsigned(Office.NONE).writeVersionVector(unacknowledged);
     output.writeUnsigned(Office.NONE).writeVersionVector(pendingClaims);
-    output
-        .writeUnsigned(Office.NONE)
-        .writeVersionVector(MarkerDigest.toVersionVector(markerDigests));
+    if (passesMarkers()) {
+      output
+          .writeUnsigned(Office.NONE)
+          .writeVersionVector(MarkerDigest.toVersionVector(markerDigests));
+    }
   }
 
   private static List<Sample> decodeSamples(Decoder input) {

@@ -20,7 +20,7 @@ public record MarkerDigest(long count, long hash) {
     return new MarkerDigest(count + 1, hash ^ marker.id());
   }
 
-  /** A hello can only be extended by version vectors, which format 3 ignores. */
+  /** A hello carries the digests as its third version vector. */
   static VersionVector toVersionVector(Map<Integer, MarkerDigest> digestsByCreatorId) {
     VersionVector.Builder vector = new VersionVector.Builder();
     digestsByCreatorId.forEach(

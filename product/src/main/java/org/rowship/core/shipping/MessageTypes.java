@@ -1,9 +1,9 @@
 package org.rowship.core.shipping;
 
 /**
- * The number that precedes each {@link Message}. A peer of format 3 knows those up to 13. Format 4
- * assigns 20 to 29 to row subsets, 30 to 39 to link encodings and 40 to 49 to routes. 126 and 127
- * start a frame of a {@link FrameStream}.
+ * The number that precedes each {@link Message}. A peer of format 3 knows those up to 13, and one
+ * of format 4 also 20 and 21. The others need format 5. The ranges are 20 to 29 for row subsets, 30
+ * to 39 for link encodings and 40 to 49 for routes. 126 and 127 start a {@link FrameStream} frame.
  */
 final class MessageTypes {
   static final int HELLO = 1;

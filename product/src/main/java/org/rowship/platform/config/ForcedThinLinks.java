@@ -1,7 +1,7 @@
 package org.rowship.platform.config;
 
 /**
- * A switch for tests, which uses the encodings for a thin link on every link to a peer of format 4.
+ * A switch for tests, which uses the encodings for a thin link on every link to a peer of format 5.
  * It is off because they cost CPU and gain nothing on a fast link (journal/thin-links.md).
  */
 public final class ForcedThinLinks {

@@ -58,7 +58,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private @Nullable OfficeKey peerKey;
   private @Nullable Revocations sentRevocations;
   private boolean isAuthenticated;
-  private boolean hasFormat4;
+  private volatile int commonFormat;
   private boolean hasSentHello;
   private boolean hasReceivedHello;
   private boolean isEstablished;
@@ -205,7 +205,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
     var certificate = Certificates.getPeerCertificate(tlsHandler.engine().getSession());
     isAuthenticated = true;
-    hasFormat4 = Frames.hasFormat4(tlsHandler.engine());
+    commonFormat = Frames.getCommonFormat(tlsHandler.engine());
     if (!isDialed && Certificates.isInvitation(certificate)) {
       EnrolmentChannel enrolment =
           new EnrolmentChannel(certificate, registry.getEnrolmentHandler());
@@ -230,7 +230,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   }
 
   boolean hasFormat4() {
-    return hasFormat4;
+    return hasFormat(4);
+  }
+
+  @Override
+  public boolean hasFormat(int minVersion) {
+    return commonFormat >= minVersion;
   }
 
   long getPeerRunId() {
@@ -243,7 +248,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
 
   /** Sends nothing that this connection has carried, and nothing to a peer of release 0.3.0. */
   void sendRevocations(Revocations revocations) {
-    if (hasFormat4 && !revocations.equals(sentRevocations)) {
+    if (hasFormat4() && !revocations.equals(sentRevocations)) {
       Revocations message =
           sentRevocations == null ? revocations : revocations.subtractKeys(sentRevocations);
       sentRevocations = revocations;
@@ -254,7 +259,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   void sendHello() {
     if (!hasSentHello) {
       hasSentHello = true;
-      CloseReason referral = isDialed || !hasFormat4 ? null : registry.findReferral(peerId);
+      CloseReason referral = isDialed || !hasFormat4() ? null : registry.findReferral(peerId);
       if (referral != null) {
         writeFrame(Frames.encodeFrame(Frames.REFERRAL, Json.encode(referral)));
       }
@@ -264,7 +269,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
 
   /** Answers before the parent's hello, which replaces the connection of another agent. */
   void answerEarly() {
-    if (hasFormat4) {
+    if (hasFormat4()) {
       routeFrames.sendAdvertisement(Advertisement.EMPTY);
     } else {
       sendHello();
@@ -286,11 +291,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     } else if (!hasReceivedHello && type == Frames.HELLO) {
       peerBytesPerSecond = Frames.decodeHello(frame);
       hasReceivedHello = true;
-      if (tryEstablish() && (!isDialed || !hasFormat4)) {
+      if (tryEstablish() && (!isDialed || !hasFormat4())) {
         openLink();
       }
       registry.requestRouteUpdate();
-    } else if (hasFormat4 && type == Frames.REVOCATIONS) {
+    } else if (hasFormat4() && type == Frames.REVOCATIONS) {
       byte[] payload = ByteBufUtil.getBytes(frame);
       peerRunId = Frames.decodeRunId(payload);
       registry.recordRevocations(this, Json.decode(payload, Revocations.class));
@@ -298,7 +303,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       listener.onFrame(ByteBufUtil.getBytes(frame));
     } else if (isEstablished && (type == Frames.HEARTBEAT || type == Frames.STALLED)) {
       isPeerStalled = type == Frames.STALLED;
-    } else if (hasFormat4
+    } else if (hasFormat4()
         && (isEstablished || (!isDialed && type == Frames.ADVERTISEMENT))
         && routeFrames.tryReadFrame(type, frame)) {
       if (tryEstablish()) {
@@ -366,7 +371,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     }
     if (isAuthenticated && channel.isActive()) {
       flushFrames();
-      writeFrame(Frames.encodeClose(reason.withPromotions(registry.getPromotions()), hasFormat4));
+      writeFrame(Frames.encodeClose(reason.withPromotions(registry.getPromotions()), hasFormat4()));
       var unusedTimeout =
           channel
               .eventLoop()

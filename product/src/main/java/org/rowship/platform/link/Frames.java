@@ -4,16 +4,19 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.rowship.core.topology.CloseReason;
 import org.rowship.core.topology.Revocations;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.Json;
 
 /** The transport's wire format inside TLS: a 32-bit length, a type byte and the payload. */
@@ -35,19 +38,18 @@ final class Frames {
   /** An invited office's only frame: the 32-bit transport version and the request. */
   static final byte ENROL = 6;
 
-  /** The last frame after {@link #APPLICATION_PROTOCOL}: a {@link CloseReason} in JSON. */
+  /** The last frame from format 4: a {@link CloseReason} in JSON. */
   static final byte TYPED_CLOSE = 7;
 
   /**
-   * After {@link #APPLICATION_PROTOCOL}: the sender's {@code Revocations} in JSON, from format 5
-   * with the field {@code run_id}. It is a child's first frame, and a parent sends it only on an
-   * open link.
+   * From format 4: the sender's {@code Revocations} in JSON, from format 5 with the field {@code
+   * run_id}. It is a child's first frame, and a parent sends it only on an open link.
    */
   static final byte REVOCATIONS = 8;
 
   /**
-   * After {@link #APPLICATION_PROTOCOL}: the sender's {@code Advertisement} in JSON. A child's
-   * first one establishes the connection, which stays idle until the child's {@link #HELLO}.
+   * From format 4: the sender's {@code Advertisement} in JSON. A child's first one establishes the
+   * connection, which stays idle until the child's {@link #HELLO}.
    */
   static final byte ADVERTISEMENT = 9;
 
@@ -67,10 +69,13 @@ final class Frames {
   static final byte REFERRAL = 13;
 
   /**
-   * Both sides name it in the TLS handshake (ALPN) from format 4, so each knows the other's frames
-   * before the first refusal. Release 0.3.0 ignores it.
+   * Each side offers its own and all earlier formats from 4 in the TLS handshake (ALPN), so each
+   * knows the other's frames before the first refusal. The JDK aborts a handshake without a common
+   * name. Release 0.3.0 ignores them.
    */
-  private static final String APPLICATION_PROTOCOL = "rowship/4";
+  private static final String PROTOCOL_PREFIX = "rowship/";
+
+  private static final int FIRST_OFFERED_FORMAT = 4;
 
   private static final ObjectReader REASON_READER =
       Json.MAPPER
@@ -84,15 +89,24 @@ final class Frames {
 
   private Frames() {}
 
-  /** Returns {@code parameters} with the offer of {@link #APPLICATION_PROTOCOL}. */
-  static SSLParameters offerFormat4(SSLParameters parameters) {
-    parameters.setApplicationProtocols(new String[] {APPLICATION_PROTOCOL});
+  /** Returns {@code parameters} with the offer of formats. A server selects its first match. */
+  static SSLParameters offerFormats(SSLParameters parameters) {
+    parameters.setApplicationProtocols(
+        IntStream.iterate(
+                FormatVersion.CURRENT,
+                format -> format >= FIRST_OFFERED_FORMAT,
+                format -> format - 1)
+            .mapToObj(format -> PROTOCOL_PREFIX + format)
+            .toArray(String[]::new));
     return parameters;
   }
 
-  /** {@code engine} must have completed its handshake. */
-  static boolean hasFormat4(SSLEngine engine) {
-    return APPLICATION_PROTOCOL.equals(engine.getApplicationProtocol());
+  /** Returns the highest format of both sides. {@code engine} must have completed its handshake. */
+  static int getCommonFormat(SSLEngine engine) {
+    String protocol = Strings.nullToEmpty(engine.getApplicationProtocol());
+    return protocol.startsWith(PROTOCOL_PREFIX)
+        ? Integer.parseInt(protocol.substring(PROTOCOL_PREFIX.length()))
+        : FIRST_OFFERED_FORMAT - 1;
   }
 
   static ChannelHandler createDecoder(int maxPayloadBytes) {

@@ -8,6 +8,12 @@ public interface Link {
   /** Returns the office ID in the peer's certificate. */
   int getPeerId();
 
+  /**
+   * Returns whether the peer has at least {@code minVersion}, which is 4 or more. Unlike the format
+   * in its hello, this is known before the first message.
+   */
+  boolean hasFormat(int minVersion);
+
   /** Queues {@code frame} without blocking. The caller bounds the bytes in flight. */
   void send(byte[] frame);
 

@@ -31,7 +31,7 @@ final class ProbeSocket {
                   .createSslContext()
                   .getSocketFactory()
                   .createSocket(socket, address.getHost(), address.getPort(), true);
-      tls.setSSLParameters(Frames.offerFormat4(tls.getSSLParameters()));
+      tls.setSSLParameters(Frames.offerFormats(tls.getSSLParameters()));
       return tls;
     } catch (IOException | RuntimeException e) {
       socket.close();

@@ -86,7 +86,7 @@ final class TlsHandlerFactory {
     engine.setUseClientMode(isClient);
     engine.setNeedClientAuth(true);
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-    engine.setSSLParameters(Frames.offerFormat4(engine.getSSLParameters()));
+    engine.setSSLParameters(Frames.offerFormats(engine.getSSLParameters()));
     SslHandler handler = new SslHandler(engine, executor);
     handler.setHandshakeTimeoutMillis(0); // Connection enforces the timeouts.
     return handler;

@@ -48,7 +48,7 @@ public final class Rpc {
   /** A request that follows its call's age in milliseconds, as 64 bits. */
   private static final String REPETITION_TOPIC = "rpc1.repetition";
 
-  /** An office before format 4 answers it with an error, which still shows that it is reachable. */
+  /** An office before format 5 answers it with an error, which still shows that it is reachable. */
   private static final Endpoint<Inquiry, CallState> INQUIRE =
       new Endpoint<>("rpc/inquire", Inquiry.class, CallState.class);
 

@@ -31,7 +31,7 @@ final class FrameWriter implements AutoCloseable {
   private final SendWindow window = new SendWindow();
   private final FrameCompressor compressor = new FrameCompressor();
   private final Encoder frame = new Encoder();
-  private boolean hasFormat4;
+  private boolean hasFormat5;
   private boolean isForcedThin;
   private long peerOrigin;
 
@@ -53,19 +53,19 @@ final class FrameWriter implements AutoCloseable {
     return window;
   }
 
-  /** Until this call, and for a peer of format 3, the link is never treated as thin. */
+  /** Until this call, and for a peer before format 5, the link is never treated as thin. */
   void recordHello(Message.Hello hello, boolean forcesThinLink) {
-    hasFormat4 = hello.hasFormat(4);
+    hasFormat5 = hello.hasFormat(5);
     isForcedThin = forcesThinLink;
     peerOrigin = hello.origin();
   }
 
   /**
-   * Returns whether to spend CPU on fewer bytes, with the link encodings of format 4. The result
+   * Returns whether to spend CPU on fewer bytes, with the link encodings of format 5. The result
    * can change whenever an acknowledgement has arrived.
    */
   boolean isThinLink() {
-    return hasFormat4 && (isForcedThin || window.getThinLinkRule().isThin());
+    return hasFormat5 && (isForcedThin || window.getThinLinkRule().isThin());
   }
 
   boolean isSaturated() {

@@ -2,12 +2,16 @@ package org.rowship.replication.ship;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.shipping.HelloExchange;
+import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.link.Link;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,19 +30,24 @@ final class Handshake {
   private final HelloExchange exchange;
 
   /** Sends the first message. */
-  Handshake(LocalOffice local, int peerId, FrameWriter frames)
+  Handshake(LocalOffice local, Link link, FrameWriter frames)
       throws SQLException, InterruptedException, ExecutionException {
     this.local = local;
-    this.peerId = peerId;
+    peerId = link.getPeerId();
     startNanos = local.ticker().read();
     local.historyCheck().captureEarlierOrigins();
+    boolean hasRows = local.applied().hasRows();
+    VersionVector logged = local.log().getLogged();
+    Map<Long, Integer> chunkCounts =
+        local.log().getStore().readChunkCounts(ChangeId.getOfficeId(local.origin()));
+    History history = local.historyCheck().readHistory(peerId);
     ownHello =
         new Message.Hello(
                 local.origin(),
-                local.applied().hasRows(),
-                local.log().getLogged(),
-                local.log().getStore().readChunkCounts(ChangeId.getOfficeId(local.origin())),
-                local.historyCheck().readHistory(peerId))
+                hasRows,
+                logged,
+                chunkCounts,
+                link.hasFormat(5) ? history : history.withoutMarkers())
             .withSubscription(local.subsets().subscription);
     ownHelloNanos = local.ticker().read() - startNanos;
     exchange =

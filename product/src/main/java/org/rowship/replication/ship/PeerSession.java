@@ -200,7 +200,7 @@ public final class PeerSession implements LinkListener {
     if (!isChild.getAsBoolean()) {
       local.log().subscribeToCommits(signal);
     }
-    Handshake handshake = new Handshake(local, link.getPeerId(), frames);
+    Handshake handshake = new Handshake(local, link, frames);
     Message.Hello hello = handshake.getOwnHello();
     handlers =
         new Handlers(

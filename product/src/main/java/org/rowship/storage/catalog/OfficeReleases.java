@@ -13,12 +13,12 @@ public final class OfficeReleases {
   private OfficeReleases() {}
 
   /** Refuses {@code feature} while an active office may have a release that would ignore it. */
-  public static void requireFormat4(Connection connection, String feature) throws SQLException {
+  public static void requireFormat5(Connection connection, String feature) throws SQLException {
     List<String> names =
-        Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices(4))");
+        Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices(5))");
     if (!names.isEmpty()) {
       throw new IllegalArgumentException(
-          "%s needs release 0.4.0 at every office, and %s may have an earlier one; upgrade or retire each, and let it connect"
+          "%s needs release 0.5.0 at every office, and %s may have an earlier one; upgrade or retire each, and let it connect"
               .formatted(feature, String.join(", ", names)));
     }
   }

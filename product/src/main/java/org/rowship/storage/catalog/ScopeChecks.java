@@ -89,7 +89,7 @@ public final class ScopeChecks {
    */
   public static void checkReleases(Connection connection, String optionName) throws SQLException {
     if (!SubsetStore.isInUse(connection)) {
-      OfficeReleases.requireFormat4(connection, optionName);
+      OfficeReleases.requireFormat5(connection, optionName);
     }
   }
 

@@ -58,6 +58,11 @@ class PeerSessionTest {
 
   private static final class SilentLink implements Link {
     @Override
+    public boolean hasFormat(int minVersion) {
+      return true;
+    }
+
+    @Override
     public int getPeerId() {
       return 2;
     }
