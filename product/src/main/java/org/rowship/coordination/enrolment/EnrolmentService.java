@@ -52,10 +52,12 @@ public final class EnrolmentService {
               invitation.getSerialNumber(), Json.decode(request, Enrolment.Request.class));
       // A head office of release 0.3.0 would accept it.
       redemption.request().requireSchemaOffset();
-      if (redemption.request().formatVersion() == null) {
+      Integer formatVersion = redemption.request().formatVersion();
+      if (formatVersion == null || formatVersion < FormatVersion.CURRENT) {
         // It could not store the tables that a network uses once all its offices are upgraded.
+        // rowship.get_outdated_offices relies on this refusal.
         throw new IllegalArgumentException(
-            "the invited office has release 0.3.0, and its parent has %1$s; install Rowship %1$s, and repeat the join"
+            "the invited office has an earlier release than its parent; install Rowship %s, and repeat the join"
                 .formatted(FormatVersion.RELEASE));
       }
       return rpc.callAsync(headId, HeadEnrolmentService.REDEEM, redemption, CALL_TIMEOUT)
