@@ -47,10 +47,11 @@ BEGIN
   RETURN coalesce(result, concat(value));
 END $$;
 
--- Returns whether a value of the type may differ from what its text form reads as. That of tsquery regroups operands,
--- and an extension's can round, as that of tdigest does. The listed types are known to be exact, and skip the cost.
+-- Returns whether a value of the type may differ from what its text form reads as. Those of tsquery and jsonpath regroup operands,
+-- and an extension's can round, as that of tdigest does. The input functions of the other built-in types here refuse some values that
+-- their operators compute. The listed extensions' types are known to be exact, and skip the cost.
 CREATE OR REPLACE FUNCTION rowship.may_have_inexact_text(outer_type oid) RETURNS boolean LANGUAGE sql STABLE
-RETURN EXISTS (SELECT FROM rowship.list_contained_types(outer_type) WHERE oid = 'tsquery'::regtype
+RETURN EXISTS (SELECT FROM rowship.list_contained_types(outer_type) WHERE oid = ANY ('{tsquery,jsonpath,circle,line,timetz,regproc,regoper}'::regtype[])
   OR oid >= 16384 AND typtype = 'b' AND typcategory <> 'A'
     AND typname NOT IN ('citext', 'geography', 'geometry', 'hstore', 'ltree', 'raster', 'vector'));
 
@@ -74,7 +75,9 @@ BEGIN
   END IF;
   -- Equal values can be stored differently. Not each type has a binary format, nor each text one in the client's encoding.
   BEGIN
-    IF record_send(parsed) = record_send(ROW(value)) THEN
+    -- The binary format of jsonpath is its text.
+    IF record_send(parsed) = record_send(ROW(value))
+        AND NOT EXISTS (SELECT FROM rowship.list_contained_types(pg_typeof(value)) WHERE oid = 'jsonpath'::regtype) THEN
       RETURN value;
     END IF;
   EXCEPTION WHEN undefined_function OR untranslatable_character THEN

@@ -105,7 +105,7 @@ CREATE OR REPLACE FUNCTION rowship.format_declaration(sequence regclass, mode te
 RETURN format('COMMENT ON SEQUENCE %s IS %L', sequence,
   concat_ws(' ', nullif(regexp_replace(obj_description(sequence, 'pg_class'), ' ?rowship: [a-z0-9-]*', ''), ''), 'rowship: ' || mode));
 
--- Returns the sequences that would give the same value at two offices. With is_bound_only, it omits those whose use is only possible.
+-- Returns the sequences that would give the same value at two offices. With is_bound_only, it omits those that no column or trigger names.
 CREATE OR REPLACE FUNCTION rowship.find_sequence_obstacles(tables regclass[], is_bound_only boolean) RETURNS TABLE (message text, fix text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   WITH use AS MATERIALIZED (
@@ -119,7 +119,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
   FROM (SELECT sequence, array_to_string((array_agg(target ORDER BY relation IN (SELECT relation FROM rowship.replicated_table), target))[:5], ', ')
         || CASE WHEN count(*) > 5 THEN format(' and %s more', count(*) - 5) ELSE '' END,
       bool_or(is_bound), CASE WHEN bool_or(is_bound) THEN bool_and(holds_range) ELSE bool_or(holds_range) END
-    FROM use WHERE mode IS NULL AND (is_bound OR NOT is_bound_only) GROUP BY sequence) undeclared (sequence, targets, is_bound, holds_range)
+    FROM use WHERE mode IS NULL AND (is_bound OR column_name IS NULL OR NOT is_bound_only) GROUP BY sequence) undeclared (sequence, targets, is_bound, holds_range)
   UNION ALL
   SELECT format('the sequence %s is %s, so nextval fails, but it must feed %s; run %s', sequence, mode, target, rowship.format_declaration(sequence, 'ranged')), NULL
   FROM use WHERE mode IN ('default-only', '32-bit') AND CASE WHEN is_bound THEN NOT rowship.has_key_default(sequence, relation, column_name)

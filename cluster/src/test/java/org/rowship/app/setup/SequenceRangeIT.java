@@ -76,6 +76,26 @@ final class SequenceRangeIT {
   }
 
   @Test
+  void migrationNeedsADeclarationForTheSequenceOfANewTrigger() throws Exception {
+    String script =
+        """
+        CREATE SEQUENCE tracking_seq;
+        ALTER TABLE client ADD tracking text;
+        CREATE FUNCTION set_tracking() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.tracking := 'PF' || nextval('tracking_seq'); RETURN NEW; END $$;
+        CREATE TRIGGER set_tracking BEFORE INSERT ON client FOR EACH ROW EXECUTE FUNCTION set_tracking();
+        """;
+    cluster
+        .applyMigration(script, "--assume-current")
+        .assertFailure("tracking_seq may feed a trigger of public.client");
+
+    applyMigration(script + "COMMENT ON SEQUENCE tracking_seq IS 'rowship: ranged'");
+
+    assertRanges("tracking_seq");
+    applyMigration(
+        "DROP FUNCTION set_tracking CASCADE; DROP SEQUENCE tracking_seq; ALTER TABLE client DROP tracking");
+  }
+
+  @Test
   void identityAndCompositeKeysGetRanges() throws Exception {
     assertRanges("shipment_id_seq", "scan_seq");
     assertThat(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
@@ -23,12 +25,15 @@ class TextFormIT {
       CREATE TYPE measurement AS (weight float8, span seg);
       CREATE TABLE sample (id int PRIMARY KEY, query short_query, span seg, measurements measurement[]);
       CREATE TABLE saved_search (id int PRIMARY KEY, query tsquery);
+      CREATE TABLE tariff (id int PRIMARY KEY, formula jsonpath, zone circle, rounding regproc, opens_at timetz);
       """;
 
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-          "head: {id: 1}\ndepot: {id: 2, parent: head}", "parcel: {}\nsample: {}", SCHEMA);
+          "head: {id: 1}\ndepot: {id: 2, parent: head}",
+          "parcel: {}\nsample: {}\ntariff: {}",
+          SCHEMA);
 
   @Test
   void nestedXmlKeepsItsTextInApplyResolutionsAndMigrations() throws Exception {
@@ -92,6 +97,34 @@ class TextFormIT {
     assertThat(cluster.queryString("depot", query))
         .startsWith("t|")
         .isEqualTo(cluster.queryString("head", query));
+  }
+
+  @Test
+  void jsonPathComputesTheSameAtEachOffice() throws Exception {
+    cluster.execute("depot", "INSERT INTO tariff VALUES (1, '5 + ($.kg * $.rate).ceiling()')");
+    cluster.waitUntilConverged();
+    String query =
+        "SELECT jsonb_path_query_first(jsonb_build_object('kg', 10, 'rate', 1.25), formula) FROM tariff";
+    assertThat(cluster.queryString("depot", query)).isEqualTo(cluster.queryString("head", query));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      zone | circle(point(0, 0), -1) | invalid input syntax for type circle
+      rounding | 'round(numeric)'::regprocedure | more than one function
+      opens_at | '12:00+00'::timetz AT TIME ZONE interval '17 hours' | time zone displacement out of range
+      """)
+  void refusesAValueWhoseTextNoOtherOfficeCouldRead(
+      String column, String value, String expectedError) {
+    assertThatThrownBy(
+            () ->
+                cluster.execute(
+                    "depot", "INSERT INTO tariff (id, %s) VALUES (2, %s)".formatted(column, value)))
+        .hasMessageContaining(expectedError);
   }
 
   @Test
