@@ -40,13 +40,29 @@ GRANT SELECT ON rowship.discarded_value TO PUBLIC;
 
 -- Inside a function, a script cannot commit or roll back a part of its migration. PostgreSQL parses a whole script before it runs
 -- the first statement, so a statement that is passed alone must not be parsed with a setting of the statements before it.
+-- The driver closes its connection if a query ends with another client encoding or date format, so the latter applies only in here.
 CREATE OR REPLACE FUNCTION rowship.run_script(script text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  date_style pg_catalog.text := pg_catalog.current_setting('rowship.script_date_style', true);
 BEGIN
   IF NOT pg_catalog.current_setting('standard_conforming_strings')::boolean THEN
     SET LOCAL standard_conforming_strings = on;
     script := pg_catalog.concat('SET LOCAL standard_conforming_strings = off;', script);
   END IF;
+  IF pg_catalog.textne(date_style, '') THEN
+    PERFORM pg_catalog.set_config('DateStyle', date_style, true);
+  END IF;
   EXECUTE script;
+  date_style := pg_catalog.current_setting('DateStyle');
+  IF pg_catalog.starts_with(date_style, 'ISO') THEN
+    date_style := '';
+  ELSE
+    SET DateStyle = ISO;
+  END IF;
+  PERFORM pg_catalog.set_config('rowship.script_date_style', date_style, true);
+  IF pg_catalog.textne(pg_catalog.current_setting('client_encoding'), 'UTF8') THEN
+    SET client_encoding = 'UTF8';
+  END IF;
 END $$;
 
 -- Returns whether the relation is one of table_oids or their partitions, or a materialized view that this transaction has written.
@@ -59,7 +75,8 @@ RETURN relation.relkind IN ('r', 'p', 'S') AND coalesce(pg_partition_root(relati
   AND (relation.relpersistence = 't' OR rowship.is_application_object('pg_class', relation.oid, relation.relnamespace));
 
 -- Counts this transaction's accesses to each relation, also those that it has rolled back. write_count has the written rows, and the
--- write locks, which a statement takes even if no row matches. The kind "local" includes the catalogs of roles and databases.
+-- write locks, which a statement takes even if no row matches. It has each access to a sequence, whose lock outlasts a rollback to a savepoint.
+-- The kind "local" includes the catalogs of roles and databases.
 -- The kind "source" omits a table whose scans can be the checks of its foreign key to a written local table.
 CREATE OR REPLACE FUNCTION rowship.list_row_accesses(table_oids oid[])
 RETURNS TABLE (relation_oid bigint, kind text, scan_count bigint, write_count bigint)
@@ -70,7 +87,9 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   ), access AS MATERIALIZED (
     SELECT * FROM (
       SELECT oid, pg_stat_get_xact_numscans(oid), CASE WHEN relkind IN ('i', 'I') THEN 0 ELSE pg_stat_get_xact_tuples_inserted(oid)
-        + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) + coalesce(lock_count, 0) END
+        + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) + coalesce(lock_count, 0)
+        -- RangedSequences checks the sequences from which it has removed the bounds.
+        + CASE WHEN oid IN (SELECT seqrelid FROM pg_sequence WHERE seqmin >= -9223372036854775807) THEN pg_stat_get_xact_blocks_fetched(oid) ELSE 0 END END
       FROM pg_class LEFT JOIN write_lock ON relation = oid) a (oid, scans, writes)
     WHERE scans + writes > 0)
   SELECT a.oid::int8, CASE WHEN c.relisshared AND c.relname ~ '^pg_(auth|d)' OR rowship.is_local_target(c, table_oids) THEN 'local'

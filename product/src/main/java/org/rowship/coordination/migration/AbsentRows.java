@@ -55,14 +55,10 @@ final class AbsentRows {
             : RowAccesses.readTableOids(connection);
   }
 
-  /** Needs the script's role and settings. */
-  void runScript(String script) throws SQLException {
+  void runScript(ScriptSession session, String script) throws SQLException {
     for (String statement : SqlTokens.splitScript(script)) {
       SqlTokens tokens = new SqlTokens(statement);
-      Sql.Action execution =
-          () ->
-              RestrictedSearchPath.runStatement(
-                  connection, ScriptRunner.toInnerStatement(statement));
+      Sql.Action execution = () -> session.runStatement(statement);
       Savepoint start = connection.setSavepoint();
       try {
         if (derivesLocalRows(tokens, execution)) {

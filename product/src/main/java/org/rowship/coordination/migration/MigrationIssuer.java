@@ -21,7 +21,6 @@ import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.Deadline;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.DdlGuard;
-import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.MigrationProgress;
@@ -67,9 +66,8 @@ public final class MigrationIssuer {
   /** The outcome. After a dry run, {@code version} is the one that the migration would have. */
   public record Report(int version, String description, boolean committed, List<String> warnings) {}
 
-  /** {@code activation} replaces the script here. {@code earlierObstacles} precede the build. */
-  private record BuiltIndex(
-      HeadIndexBuild build, String activation, List<String> earlierObstacles) {}
+  /** {@code activation} replaces the script here. */
+  private record BuiltIndex(HeadIndexBuild build, String activation) {}
 
   public MigrationIssuer(OfficeDirectory office, Options options) {
     this(office, options, TableDrain::checkCommand);
@@ -135,8 +133,9 @@ public final class MigrationIssuer {
       throws SQLException, InterruptedException {
     int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
     ConcurrentIndex index = ConcurrentIndex.parseScript(change.script());
+    MigrationObstacles obstacles = new MigrationObstacles();
     if (index == null) {
-      return retryMigration(monitor, change, id, null);
+      return retryMigration(monitor, change, id, null, obstacles);
     }
     checkEarlierMigrations(monitor);
     try (Connection connection = office.getDatabase().connect()) {
@@ -147,10 +146,10 @@ public final class MigrationIssuer {
             MigrationStore.readLastVersion(monitor) + 1, change.description(), false, List.of());
       }
       SchemaChange stored = change.withScript(build.formatScript());
-      List<String> obstacles = findObstacles(monitor, predictTableIds(monitor, stored));
+      obstacles.recordAllObstacles(monitor);
       String activation = build.buildIndex();
       try {
-        return retryMigration(monitor, stored, id, new BuiltIndex(build, activation, obstacles));
+        return retryMigration(monitor, stored, id, new BuiltIndex(build, activation), obstacles);
       } catch (SQLException | RuntimeException e) {
         build.dropTemporaryIndex();
         throw e;
@@ -159,13 +158,18 @@ public final class MigrationIssuer {
   }
 
   private Report retryMigration(
-      Connection monitor, SchemaChange change, int id, @Nullable BuiltIndex index)
+      Connection monitor,
+      SchemaChange change,
+      int id,
+      @Nullable BuiltIndex index,
+      MigrationObstacles obstacles)
       throws SQLException, InterruptedException {
     // Loading the JSON library takes longer than most migrations, so it precedes the locks.
     Json.encode(change);
     Report report =
         retryAttempt(
-            monitor, (attempt, backoff) -> tryMigration(attempt, change, id, index, backoff));
+            monitor,
+            (attempt, backoff) -> tryMigration(attempt, change, id, index, obstacles, backoff));
     return report.committed() && change.expiry() != null ? completeExpiry(monitor, report) : report;
   }
 
@@ -211,6 +215,7 @@ public final class MigrationIssuer {
       SchemaChange change,
       int id,
       @Nullable BuiltIndex index,
+      MigrationObstacles obstacles,
       LockBackoff backoff)
       throws SQLException {
     MigrationTransaction transaction =
@@ -230,10 +235,11 @@ public final class MigrationIssuer {
             : RemovedRows.lockAndDigest(
                 connection, change.findRemovedTables(connection, transaction.getCatalog()));
     int version = MigrationStore.readLastVersion(connection) + 1;
-    List<Integer> tableIds = predictTableIds(connection, change);
-    List<String> earlierObstacles =
-        index == null ? findObstacles(connection, tableIds) : index.earlierObstacles();
+    obstacles.beginAttempt(connection);
     ScopeChecks.checkAddedTables(connection, change.addedTables());
+    if (options.isDryRun() && StatementKind.hasQueries(change.script())) {
+      LocalSequences.restartSequences(connection);
+    }
     MigrationTransaction.Effect effect =
         transaction.issueChange(
             change,
@@ -244,11 +250,9 @@ public final class MigrationIssuer {
     for (Table table : transaction.finishChange()) {
       TableInstaller.checkValidated(connection, table.name());
     }
-    List<String> obstacles = findObstacles(connection, tableIds);
-    // Counts are compared, because a rename changes the message of an earlier obstacle.
-    if (obstacles.size() > earlierObstacles.size()) {
-      obstacles.removeAll(earlierObstacles);
-      throw new IllegalArgumentException(String.join("\n", obstacles));
+    if (!obstacles.checkChange(connection, change)) {
+      connection.rollback();
+      return tryMigration(connection, change, id, index, obstacles, backoff);
     }
     Migration migration =
         new Migration(
@@ -291,23 +295,6 @@ public final class MigrationIssuer {
       throw new IllegalStateException(
           "this office has not finished the earlier migrations; see 'rowship schema list'");
     }
-  }
-
-  /** Returns null if {@code change} can concern any table. */
-  private static @Nullable List<Integer> predictTableIds(Connection connection, SchemaChange change)
-      throws SQLException {
-    // Dynamic SQL need not name its tables.
-    boolean namesItsTables =
-        change.addedTables().isEmpty() && !change.script().matches("(?is).*\\bEXECUTE\\b.*");
-    return namesItsTables ? AlteredTables.predictIds(connection, change.script()) : null;
-  }
-
-  private static List<String> findObstacles(Connection connection, @Nullable List<Integer> tableIds)
-      throws SQLException {
-    List<String> obstacles =
-        new ArrayList<>(IncompatibilityFinder.findMigrationObstacles(connection, tableIds));
-    obstacles.addAll(ScopeChecks.describeObstacles(connection));
-    return obstacles;
   }
 
   private void checkHeadOffice(Connection connection) throws SQLException {

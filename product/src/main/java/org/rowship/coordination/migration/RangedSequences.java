@@ -27,13 +27,20 @@ final class RangedSequences {
   private record State(
       long oid, String name, long min, long max, long start, long lastValue, boolean isCalled) {}
 
-  /** Removes the bounds of the sequences that {@code script} may set. That blocks their users. */
+  /**
+   * Removes the bounds of the sequences that {@code script} may set, and restarts the {@link
+   * LocalSequences} if it may set one. That blocks their users.
+   */
   RangedSequences(Connection connection, String script) throws SQLException {
     this.connection = connection;
     String source = String.join("\n", ScriptText.readSources(connection, script));
     String[] names =
         ALTERATION.matcher(source).find() ? ScriptText.listNames(source) : new String[0];
-    for (long oid : Sql.queryLongs(connection, SEQUENCES, SETVAL.matcher(source).find(), names)) {
+    boolean callsSetval = SETVAL.matcher(source).find();
+    if (callsSetval) {
+      LocalSequences.restartSequences(connection);
+    }
+    for (long oid : Sql.queryLongs(connection, SEQUENCES, callsSetval, names)) {
       // This locks the sequence, so its next value is read afterwards.
       State state = readStates(oid).get(0);
       alterSequence(state.name(), Long.MIN_VALUE, Long.MAX_VALUE, state.start(), "");

@@ -9,7 +9,6 @@ import java.util.regex.Pattern;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
-import org.rowship.platform.database.SqlTokens;
 
 /**
  * Runs a script that an older PostgreSQL may have accepted. From version 17, an index or a
@@ -51,28 +50,6 @@ final class RestrictedSearchPath {
       connection.rollback(start);
       connection.releaseSavepoint(start);
     }
-  }
-
-  static void runScript(Connection connection, String script) throws SQLException {
-    if (!isRestricted(connection)) {
-      ScriptRunner.executeSql(connection, script);
-      return;
-    }
-    Savepoint start = connection.setSavepoint();
-    try {
-      ScriptRunner.executeSql(connection, script);
-    } catch (SQLException e) {
-      if (!isCorrectable(e)) {
-        throw e;
-      }
-      connection.rollback(start);
-      ScriptRunner.deallocateStatements(connection);
-      // An earlier statement may create the function.
-      for (String statement : SqlTokens.splitScript(script)) {
-        runStatement(connection, ScriptRunner.toInnerStatement(statement));
-      }
-    }
-    connection.releaseSavepoint(start);
   }
 
   /**

@@ -109,6 +109,11 @@ public record SchemaChange(
     return timeZone.matches("(Etc/)?(UTC|GMT)") ? this : withSetting("TimeZone", timeZone);
   }
 
+  /** Returns whether {@code statement} has the form that {@link #withSetting} puts first. */
+  static boolean isSettingPrefix(String statement) {
+    return statement.matches("\n?SET LOCAL (DateStyle|TimeZone) = '[^']*';");
+  }
+
   private SchemaChange withSetting(String name, String value) {
     if (script.isEmpty()) {
       return this;

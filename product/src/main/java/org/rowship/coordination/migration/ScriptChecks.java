@@ -20,6 +20,8 @@ final class ScriptChecks {
   /** The replicated tables, as an SQL array. */
   private final String tableOids;
 
+  private final FunctionDependents functionDependents;
+  private final TypeHistory typeHistory;
   private final StringBuilder acceptedScript = new StringBuilder();
   private final List<String> notices = new ArrayList<>();
 
@@ -29,15 +31,17 @@ final class ScriptChecks {
   ScriptChecks(Connection connection) throws SQLException {
     this.connection = connection;
     tableOids = RowAccesses.readTableOids(connection);
+    functionDependents = new FunctionDependents(connection, tableOids);
+    typeHistory = new TypeHistory(connection, tableOids);
   }
 
-  /** Needs the script's role and settings. */
-  void runStatements(String script) throws SQLException {
+  void runStatements(ScriptSession session, String script) throws SQLException {
     for (String statement : SqlTokens.splitScript(script)) {
       SqlTokens tokens = new SqlTokens(statement);
       if (StatementKind.of(tokens) == StatementKind.CODE || isFunctionCall(connection, tokens)) {
         List<String> statements =
-            new BlockFlattener(connection, tableOids, statement).flattenBlock(this::runStatement);
+            new BlockFlattener(connection, session, tableOids, statement)
+                .flattenBlock(ddl -> runStatement(session, ddl));
         String replacement = "\n" + String.join("\n", statements);
         acceptedScript.append(replacement);
         notices.add(
@@ -47,7 +51,7 @@ final class ScriptChecks {
                     : " ran only at the head office; the other offices run its DDL:"
                         + replacement));
       } else {
-        runStatement(statement);
+        runStatement(session, statement);
         acceptedScript.append(statement);
       }
     }
@@ -62,6 +66,8 @@ final class ScriptChecks {
       throw new IllegalArgumentException(
           "CONCURRENTLY fails at an office whose materialized view is not populated; refresh the view without it, or after the migration");
     }
+    functionDependents.checkFunctions();
+    typeHistory.checkTypes();
     RestrictedSearchPath.checkForeignFunctions(connection);
   }
 
@@ -88,10 +94,10 @@ final class ScriptChecks {
                     .toArray(String[]::new));
   }
 
-  private void runStatement(String statement) throws SQLException {
+  private void runStatement(ScriptSession session, String statement) throws SQLException {
     SqlTokens tokens = new SqlTokens(statement);
     StatementKind kind = StatementKind.of(tokens);
-    Sql.Action execution = () -> RestrictedSearchPath.runStatement(connection, statement);
+    Sql.Action execution = () -> session.runStatement(statement);
     if (kind == StatementKind.SCHEMA) {
       execution.run();
     } else if (kind != StatementKind.ROWS) {
@@ -104,6 +110,8 @@ final class ScriptChecks {
           "a statement reads replicated rows and writes a local table, but an office can run a migration while it lacks those rows; run it as ordinary SQL where the table is needed: "
               + abbreviateStatement(tokens));
     }
+    functionDependents.recordNewDependents();
+    typeHistory.recordTypes();
   }
 
   /** Unlike the counts, the plan also shows the accesses that no row causes at this office. */

@@ -6,9 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.database.SqlTokens;
 import org.rowship.storage.catalog.LocalState;
 
 /** Runs a migration's script as the tables' owner, inside the caller's transaction. */
@@ -40,6 +40,11 @@ final class ScriptRunner {
   private static final String LOST_OWNER_REMEDY =
       "; if this database has lost its owner in the restore of a dump, run ALTER DATABASE name OWNER TO role as a superuser";
 
+  @FunctionalInterface
+  private interface Execution {
+    void runStatements(ScriptSession session) throws SQLException;
+  }
+
   private ScriptRunner() {}
 
   /** Runs a script that the head office has accepted, while {@code copies} hold rows. */
@@ -55,10 +60,16 @@ final class ScriptRunner {
       Connection connection, SchemaChange change, List<TableCopy> copies) throws SQLException {
     if (LocalState.hasRows(connection) && readWrittenTables(connection).isEmpty()) {
       runAsOwner(
-          connection, change, () -> RestrictedSearchPath.runScript(connection, change.script()));
+          connection,
+          change,
+          session -> {
+            for (String statement : SqlTokens.splitScript(change.script())) {
+              session.runStatement(statement);
+            }
+          });
     } else {
       AbsentRows absentRows = new AbsentRows(connection, copies);
-      runAsOwner(connection, change, () -> absentRows.runScript(change.script()));
+      runAsOwner(connection, change, session -> absentRows.runScript(session, change.script()));
     }
   }
 
@@ -67,7 +78,7 @@ final class ScriptRunner {
       throws SQLException {
     RangedSequences sequences = new RangedSequences(connection, change.script());
     ScriptChecks checks = new ScriptChecks(connection);
-    runAsOwner(connection, change, () -> checks.runStatements(change.script()));
+    runAsOwner(connection, change, session -> checks.runStatements(session, change.script()));
     List<String> changedNames = sequences.restoreRanges();
     if (!changedNames.isEmpty()) {
       throw new IllegalArgumentException(
@@ -104,13 +115,13 @@ final class ScriptRunner {
   }
 
   /** A rollback keeps the statements that an earlier attempt at the script has prepared. */
-  static void deallocateStatements(Connection connection) throws SQLException {
+  private static void deallocateStatements(Connection connection) throws SQLException {
     Sql.executeGenerated(
         connection,
         "SELECT pg_catalog.format('DEALLOCATE %I'::pg_catalog.text, name) FROM pg_catalog.pg_prepared_statements WHERE from_sql");
   }
 
-  private static void runAsOwner(Connection connection, SchemaChange change, Sql.Action action)
+  private static void runAsOwner(Connection connection, SchemaChange change, Execution execution)
       throws SQLException {
     deallocateStatements(connection);
     String role = change.role() != null ? change.role() : findOwner(connection);
@@ -119,14 +130,9 @@ final class ScriptRunner {
     for (String function : functions) {
       Sql.execute(connection, "GRANT EXECUTE ON FUNCTION " + function + " TO PUBLIC");
     }
-    Sql.execute(
-        connection,
-        "SET ROLE "
-            + Sql.quoteIdentifier(role)
-            + "; SET search_path = public; SET row_security = on; SET check_function_bodies = off");
-    action.run();
-    Sql.execute(connection, "SET CONSTRAINTS ALL IMMEDIATE; RESET ROLE");
-    Database.applySettings(connection);
+    ScriptSession session = new ScriptSession(connection, role);
+    execution.runStatements(session);
+    session.finishScript();
     Map<Integer, String> writtenTables = readWrittenTables(connection);
     writtenTables.keySet().removeAll(emptiedTableIds);
     if (!writtenTables.isEmpty()) {

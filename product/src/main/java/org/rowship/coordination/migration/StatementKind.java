@@ -27,6 +27,12 @@ enum StatementKind {
         : UNSUPPORTED;
   }
 
+  /** Returns whether {@code script} has more than DDL and settings. */
+  static boolean hasQueries(String script) {
+    return SqlTokens.splitScript(script).stream()
+        .anyMatch(statement -> of(new SqlTokens(statement)) != SCHEMA);
+  }
+
   static boolean firesEventTrigger(SqlTokens statement) {
     return statement.matches(
         0, "create|alter|drop|comment|grant|revoke|security|import|refresh|reindex");

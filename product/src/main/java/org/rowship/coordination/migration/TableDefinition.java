@@ -89,7 +89,8 @@ record TableDefinition(
               a.attnotnull AND (member = relation OR NOT root.attnotnull) AS has_own_not_null
             FROM target, rowship.get_table_tree(relation) member, pg_attribute a JOIN pg_attribute root USING (attname)
             WHERE a.attrelid = member AND root.attrelid = relation)
-          SELECT concat_ws(' ', conrelid, conkey, regexp_replace(conbin::text, ':location -?\\d+', '', 'g')),
+          SELECT concat_ws(' ', conrelid, conkey, regexp_replace(conbin::text, ':location -?\\d+', '', 'g'),
+              ARRAY(SELECT definition_digest FROM rowship.list_called_functions('pg_constraint', pg_constraint.oid) ORDER BY 1)),
             min(column_number), 'the constraint ' || conname, bool_or(is_generated)
           FROM pg_constraint LEFT JOIN attribute ON attrelid = conrelid AND attnum = ANY (conkey)
           WHERE contype = 'c' AND conrelid IN (SELECT attrelid FROM attribute) AND coninhcount = 0 GROUP BY 1, 3

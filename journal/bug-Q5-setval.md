@@ -1,0 +1,18 @@
+# Q5: `setval` survived a dry run, or acted only at the head office
+
+**Found by** the design reviewer and the tester of applications.
+
+**Cause.** PostgreSQL rolls back neither `setval` nor its lock. Only ranged sequences were protected, and a block's write was recognized only by a new lock.
+
+**Fix.** `LocalSequences` restarts the other sequences at their current values, which gives them new files that a rollback discards. It does so at each
+office if the script or a function that it names has `setval`, and in each dry run that has more than DDL. A block's access to a sequence is counted by
+`pg_stat_get_xact_blocks_fetched`.
+
+Counting the ranged sequences too replaced their specific refusal by a general one in two tests, so they are exempt.
+
+**Test.** `ScriptEffectsIT.keepsALocalSequenceInADryRun`, `setsALocalSequenceAtEachOffice` and `refusesScript`.
+
+**Cost.** Such a migration blocks `nextval` on all local sequences while it runs.
+
+**Open.** A refused migration can leave a gap by `nextval`, as in plain PostgreSQL. The protection still depends on the text, so it misses a `setval` in a
+local table's existing trigger, or one whose name is computed, except in a dry run.

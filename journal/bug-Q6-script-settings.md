@@ -1,0 +1,17 @@
+# Q6: a script changed the agent's session
+
+**Found by** the design reviewer and the tester of public reports. `SET lock_timeout = 0`, as in each dump, blocked a hub's writers for as long as a reader
+ran. `RESET ROLE` gave later objects to the agent. `SET DateStyle = German` closed the driver's connection.
+
+**Cause.** The script ran in the agent's session, whole at most offices, and the settings were restored only after it.
+
+**Fix.** `ScriptSession` runs each statement at each office, and then reads `pg_settings`. It restores the agent's timeouts, and gives a reset setting or role
+the script's initial value. By reading, `RESET TimeZone` used to select each agent's own zone. `rowship.run_script` applies a date format only while the
+statement runs, and restores the client encoding. The path that ran a whole script is gone.
+
+**Test.** `ScriptEffectsIT.restoresTheSessionAfterEachStatement`.
+
+**Cost.** Two round trips for each statement at each office.
+
+**Open.** Inside one block at the head office, a `SET lock_timeout` holds until the block's first execution ends. An office of release 0.4.0 keeps the old
+behavior, and cannot run a script that ends with a date format other than ISO until it is upgraded.
