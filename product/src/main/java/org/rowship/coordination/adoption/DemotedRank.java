@@ -24,7 +24,8 @@ public final class DemotedRank {
 
   /**
    * Dates each change before the stored version of its row, unless that is a demotion of the same
-   * office which is not in {@code networkChanges}.
+   * office which is not in {@code networkChanges}. If it is the change's base, the change outranks
+   * it.
    *
    * @param networkChanges what the demoted office had in its own log, such as the rows that it once
    *     adopted
@@ -61,16 +62,18 @@ public final class DemotedRank {
     boolean isOwnEarlierEdit =
         stored.id().getOfficeId() == stamp.id().getOfficeId()
             && !networkChanges.contains(stored.id());
-    if (isOwnEarlierEdit || stored.compareTo(stamp) > 0) {
+    boolean isBase = stored.id().equals(change.base());
+    boolean isBelow = stored.compareTo(stamp) > 0;
+    if (isBase ? !isBelow : isOwnEarlierEdit || isBelow) {
       return change;
     }
-    Stamp earlier =
+    Stamp redated =
         new Stamp(
             stamp.id(),
             stamp.version(),
-            stored.editedAtMicros() - 1,
+            stored.editedAtMicros() + (isBase ? 1 : -1),
             stamp.tokenHolder(),
             stamp.tokenEpoch());
-    return change.withStamp(earlier);
+    return change.withStamp(redated);
   }
 }

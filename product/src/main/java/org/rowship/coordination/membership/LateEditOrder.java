@@ -11,8 +11,8 @@ import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 
 /**
- * Demoted changes have no base, and rank by their edit times. This dates each one after its base,
- * which can be a delete of the same statement and then has the later time.
+ * Demoted changes all have version 0, so they rank by their edit times. This dates each one after
+ * its base, which can be a delete of the same statement and then has the later time.
  */
 final class LateEditOrder {
   private static final int MAX_ENTRY_COUNT = 100_000;

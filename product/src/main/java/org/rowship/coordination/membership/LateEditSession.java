@@ -42,6 +42,7 @@ import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.ClosedChanges;
+import org.rowship.storage.store.DiscardedEntries;
 
 /**
  * The link from a retired office, which gets no rows and whose control messages are dropped. Its
@@ -332,32 +333,46 @@ public final class LateEditSession implements LinkListener {
     }
   }
 
-  /** Drops changes of internal tables, through which a retired office could change the network. */
   private List<Change> demoteChanges(long demotedOrigin, List<Change> changes)
       throws SQLException, InterruptedException {
     List<Change> knownChanges =
-        unaccepted.saveUnknownChanges(
-            changes.stream().filter(this::isUserTable).toList(), this::requestNames);
+        unaccepted.saveUnacceptedChanges(
+            changes.stream().filter(this::isUserData).toList(), this::requestNames);
     Catalog catalog = local.catalogs().get();
+    VersionVector logged = local.log().getLogged();
     List<Change> demotedChanges =
         knownChanges.stream()
             .map(order::dateAfterBase)
             .map(
                 change ->
-                    change.demote(
-                        demotedOrigin,
-                        change.stamp().tokenHolder() == 0 ? 0 : topology.get().getHead().id()))
+                    change
+                        .demote(
+                            demotedOrigin,
+                            change.stamp().tokenHolder() == 0 ? 0 : topology.get().getHead().id())
+                        .withBase(
+                            DerivedIds.deriveBase(change.id(), change.base(), logged, peerLogged)))
             .toList();
     return pool.call(
         connection ->
             DemotedRank.rankBelowStoredRows(connection, catalog, demotedChanges, peerLogged));
   }
 
-  /** Includes a removed table, whose changes reach {@code rowship.discarded_value} when applied. */
-  private boolean isUserTable(Change change) {
+  /**
+   * Includes a removed table, whose changes reach {@code rowship.discarded_value} when applied, and
+   * that view's entries. Through the other internal rows, a retired office could change the
+   * network.
+   */
+  private boolean isUserData(Change change) {
     Table table = local.catalogs().get().findTable(change.key().tableId());
-    // A link has no values, and no schema version by which a receiver would recognize a removal.
-    return table == null ? !change.isLink() : !table.isInternal();
+    if (table == null) {
+      // A link has no values, and no schema version by which a receiver would recognize a removal.
+      return !change.isLink();
+    }
+    byte[] values = change.values();
+    return !table.isInternal()
+        || (table.name().equals("rowship.discarded_entry")
+            && values != null
+            && DiscardedEntries.findMigrationCopy(values) == null);
   }
 
   /** Later frames wait in {@link #deltas} meanwhile. An earlier release does not answer. */

@@ -5,6 +5,8 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
@@ -12,9 +14,11 @@ import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.topology.Promotion;
 import org.rowship.core.topology.Promotions;
+import org.rowship.core.version.ChangeId;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.routing.Router;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.storage.catalog.Catalog;
@@ -27,12 +31,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the late edits that follow a migration which a promotion has not accepted. No active office
- * will ever have their schema version, so they go to {@code rowship.discarded_value}.
+ * will ever have their schema version, or accept their values, so they go to {@code
+ * rowship.discarded_value}.
  */
 public final class UnacceptedEdits {
   static final String REQUEST_TOPIC = "membership.column-names-request";
   static final String REPLY_TOPIC = "membership.column-names-reply";
 
+  private static final String PENDING_MIGRATION =
+      "a late edit follows a migration that has not run here yet";
   private static final Logger LOG = LoggerFactory.getLogger(UnacceptedEdits.class);
 
   private final int peerId;
@@ -84,10 +91,34 @@ public final class UnacceptedEdits {
   }
 
   /**
-   * Saves those of {@code changes} whose schema version this office lacks, and returns the others.
-   * The caller logs their counters afterwards, so the same flush makes both durable.
+   * Saves those of {@code changes} that no office can apply, and returns the others. The caller
+   * logs their counters afterwards, so the same flush makes both durable.
    */
-  List<Change> saveUnknownChanges(List<Change> changes, NameRequester requester)
+  List<Change> saveUnacceptedChanges(List<Change> changes, NameRequester requester)
+      throws SQLException, InterruptedException {
+    List<Change> known = saveUnknownChanges(changes, requester);
+    if (known.isEmpty() || findAcceptedVersion().isEmpty()) {
+      return known;
+    } else if (!pool.call(this::hasAcceptedMigrations)) {
+      throw new LinkException(PENDING_MIGRATION);
+    }
+    List<Change> rejected;
+    try {
+      pool.call(catalogs::refresh);
+      rejected =
+          pool.call(connection -> RejectedEdits.findRejectedChanges(connection, catalogs, known));
+    } catch (SQLException e) {
+      if (!SqlStates.isLockFailure(e) && !SqlStates.hasState(e, "42...")) {
+        throw e;
+      }
+      throw new LinkException("a late edit waits for a lock or a migration: " + e.getMessage());
+    }
+    saveChanges(rejected, id -> namesBySchemaVersionId.put(id, catalogs.get().getColumnNames(id)));
+    Set<ChangeId> rejectedIds = rejected.stream().map(Change::id).collect(Collectors.toSet());
+    return known.stream().filter(change -> !rejectedIds.contains(change.id())).toList();
+  }
+
+  private List<Change> saveUnknownChanges(List<Change> changes, NameRequester requester)
       throws SQLException, InterruptedException {
     Catalog cached = catalogs.get();
     if (changes.stream().noneMatch(change -> isUnknown(cached, change))) {
@@ -95,13 +126,19 @@ public final class UnacceptedEdits {
     } else if (!changes.stream()
             .allMatch(change -> !isUnknown(cached, change) || cached.isRemoved(change))
         && !pool.call(this::hasAcceptedMigrations)) {
-      throw new LinkException("a late edit follows a migration that has not run here yet");
+      throw new LinkException(PENDING_MIGRATION);
     }
     Catalog catalog = pool.call(catalogs::refresh);
     Map<Boolean, List<Change>> changesByIsUnknown =
         changes.stream().collect(Collectors.partitioningBy(change -> isUnknown(catalog, change)));
+    saveChanges(changesByIsUnknown.getOrDefault(true, List.of()), requester);
+    return changesByIsUnknown.getOrDefault(false, List.of());
+  }
+
+  private void saveChanges(List<Change> changes, NameRequester requester)
+      throws SQLException, InterruptedException {
     for (List<Change> group :
-        changesByIsUnknown.getOrDefault(true, List.of()).stream()
+        changes.stream()
             .filter(change -> !change.isNeverEdited())
             .collect(
                 Collectors.groupingBy(
@@ -109,7 +146,6 @@ public final class UnacceptedEdits {
             .values()) {
       saveGroup(group, requester);
     }
-    return changesByIsUnknown.getOrDefault(false, List.of());
   }
 
   private void saveGroup(List<Change> changes, NameRequester requester)
@@ -136,10 +172,15 @@ public final class UnacceptedEdits {
         Sql.queryInt(
             connection,
             "SELECT coalesce(max(version), 0) FROM rowship.migration WHERE applied_at IS NOT NULL");
+    return findAcceptedVersion().orElse(Integer.MAX_VALUE) <= appliedVersion;
+  }
+
+  /** Returns the last migration that was accepted by a promotion which has retired the peer. */
+  private OptionalInt findAcceptedVersion() {
     return promotions.get().listCommitted().stream()
         .filter(promotion -> promotion.retiredIds().contains(peerId))
-        .map(Promotion::migrationVersion)
-        .anyMatch(version -> version <= appliedVersion);
+        .mapToInt(Promotion::migrationVersion)
+        .min();
   }
 
   private static boolean isUnknown(Catalog catalog, Change change) {

@@ -1,6 +1,5 @@
 package org.rowship.coordination.migration;
 
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -9,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.rowship.core.change.Change;
-import org.rowship.core.change.RowImage;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
 import org.rowship.platform.config.Json;
@@ -21,6 +19,7 @@ import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.store.DiscardedEntries;
 
 /**
  * Reads a migration from the channel of the head office or a former one, if that is blocked for
@@ -28,11 +27,6 @@ import org.rowship.storage.log.SegmentLog;
  * MigrationExchange} ran.
  */
 public final class MigrationRecovery {
-  /** The index of {@code discarded_entry.table_name} among the non-key columns in name order. */
-  private static final int COPY_COLUMN_INDEX = 4;
-
-  private static final String COPY_PREFIX = "migration:";
-
   private final Replication replication;
   private final SegmentLog log;
   private final Marks marks;
@@ -53,7 +47,7 @@ public final class MigrationRecovery {
         SELECT version, ?, ? || encode(encoded, 'base64'), '{}', '{}', now()
         FROM rowship.migration WHERE version = ?""",
         Change.MIGRATION_TABLE_ID,
-        COPY_PREFIX,
+        DiscardedEntries.COPY_PREFIX,
         version);
   }
 
@@ -103,18 +97,9 @@ public final class MigrationRecovery {
       if (change.key().tableId() != tableId || image == null) {
         continue;
       }
-      int offset = RowImage.FIRST_COLUMN_OFFSET;
-      for (int index = 0; index < COPY_COLUMN_INDEX; index++) {
-        offset = RowImage.getNextOffset(image, offset);
-      }
-      String text =
-          new String(
-              image,
-              offset + RowImage.COLUMN_HEADER_BYTES,
-              RowImage.getLength(image, offset),
-              StandardCharsets.UTF_8);
-      if (text.startsWith(COPY_PREFIX)) {
-        byte[] encoded = Base64.getMimeDecoder().decode(text.substring(COPY_PREFIX.length()));
+      String copy = DiscardedEntries.findMigrationCopy(image);
+      if (copy != null) {
+        byte[] encoded = Base64.getMimeDecoder().decode(copy);
         copies.add(Json.decode(encoded, Migration.class));
       }
     }

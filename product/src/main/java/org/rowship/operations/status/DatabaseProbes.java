@@ -101,6 +101,18 @@ public final class DatabaseProbes {
         """);
   }
 
+  /** Describes the late edits that no table could take. They have the migration number 0. */
+  static List<String> describeDiscardedEdits(Connection connection) throws SQLException {
+    return Sql.queryStrings(
+        connection,
+        """
+        SELECT format('a replaced head office has edits, such as in %s, that follow a migration which no other office has; they are in '
+          'rowship.discarded_value, with migration 0. Write the rows that you need, and then run as a superuser: '
+          'DELETE FROM rowship.discarded_entry WHERE version = 0', table_name)
+        FROM rowship.discarded_entry WHERE version = 0 ORDER BY table_id LIMIT 1
+        """);
+  }
+
   static List<String> findMigrationWaits(Connection connection) throws SQLException {
     List<String> causes = new ArrayList<>(MigrationStore.readDelays(connection));
     causes.addAll(RemovedRows.describeStaleTables(connection));

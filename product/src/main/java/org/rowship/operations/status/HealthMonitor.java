@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -97,7 +98,7 @@ final class HealthMonitor {
     tryQuery(pool, DatabaseProbes::findMigrationWaits).ifPresent(causes::addAll);
     tryQuery(pool, DatabaseProbes::findCaptureWaits).ifPresent(causes::addAll);
     hasUnadoptedRows = tryQuery(pool, DatabaseProbes::hasUnadoptedRows).orElse(hasUnadoptedRows);
-    warnings = tryQuery(pool, LocalOrphans::describeOrphans).orElse(warnings);
+    warnings = tryQuery(pool, this::findWarnings).orElse(warnings);
     waitsByCause =
         Maps.toMap(causes, cause -> waitsByCause.getOrDefault(cause, Stopwatch.createStarted()));
     retainedWalBytes =
@@ -108,6 +109,14 @@ final class HealthMonitor {
       nextMergeReadTime =
           startTime.plus(session.elapsed().minus(startTime).multipliedBy(MERGE_PAUSE_FACTOR));
     }
+  }
+
+  private List<String> findWarnings(Connection connection) throws SQLException {
+    List<String> found = new ArrayList<>(LocalOrphans.describeOrphans(connection));
+    if (replication.isHeadOffice()) {
+      found.addAll(DatabaseProbes.describeDiscardedEdits(connection));
+    }
+    return found;
   }
 
   /** The result is empty after a timeout. */

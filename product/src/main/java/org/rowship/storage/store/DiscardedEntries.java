@@ -1,13 +1,22 @@
 package org.rowship.storage.store;
 
 import com.google.common.collect.ObjectArrays;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.RowImage;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaVersion;
 
 /** Writes {@code rowship.discarded_entry}. */
 public final class DiscardedEntries {
+  /** Starts the {@code table_name} of an entry that is a copy of a migration. */
+  public static final String COPY_PREFIX = "migration:";
+
+  /** The index of {@code table_name} among the non-key columns in name order. */
+  private static final int TABLE_NAME_INDEX = 4;
+
   /** The view {@code rowship.discarded_value} explains the additions to {@code row_key}. */
   private static final String STORED_KEY =
       "row_key || jsonb_strip_nulls(jsonb_build_object('_origin', nullif(origin >> 48, rowship.get_office_id())))";
@@ -31,6 +40,21 @@ public final class DiscardedEntries {
       """;
 
   private DiscardedEntries() {}
+
+  /** Returns the migration in Base64 if the entry with the values {@code image} is a copy. */
+  public static @Nullable String findMigrationCopy(byte[] image) {
+    int offset = RowImage.FIRST_COLUMN_OFFSET;
+    for (int index = 0; index < TABLE_NAME_INDEX; index++) {
+      offset = RowImage.getNextOffset(image, offset);
+    }
+    String text =
+        new String(
+            image,
+            offset + RowImage.COLUMN_HEADER_BYTES,
+            RowImage.getLength(image, offset),
+            StandardCharsets.UTF_8);
+    return text.startsWith(COPY_PREFIX) ? text.substring(COPY_PREFIX.length()) : null;
+  }
 
   /** {@code query} selects each entry's key, values, edit time and origin. */
   public static void insertEntries(
