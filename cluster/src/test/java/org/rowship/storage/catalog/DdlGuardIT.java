@@ -160,10 +160,15 @@ final class DdlGuardIT {
   }
 
   @Test
-  void migrationReplacesAFunctionOfAUniqueIndex() throws Exception {
+  void migrationReplacesAFunctionOnlyTogetherWithItsUniqueIndex() throws Exception {
+    String replacement =
+        "CREATE OR REPLACE FUNCTION trim_email(text) RETURNS text IMMUTABLE RETURN rtrim(ltrim($1));";
+    cluster.applyMigration(replacement).assertFailure("the index public.customer_fold_email_idx");
     cluster
         .applyMigration(
-            "CREATE OR REPLACE FUNCTION trim_email(text) RETURNS text IMMUTABLE RETURN rtrim(ltrim($1))")
+            "DROP INDEX customer_fold_email_idx;"
+                + replacement
+                + "CREATE UNIQUE INDEX ON customer (fold_email(email))")
         .assertSuccess();
     assertThat(cluster.queryString("head", "SELECT pg_get_functiondef('trim_email'::regproc)"))
         .contains("ltrim");
