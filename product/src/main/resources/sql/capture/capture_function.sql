@@ -17,8 +17,8 @@ DECLARE
   delete_mark bigint;
   unused_result text;
 BEGIN
-  IF NOT rowship.is_stamp_final(${relations}) THEN
-    RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', TG_RELID::regclass);
+  IF rowship.is_former_database() OR NOT rowship.is_stamp_final(${relations}) THEN
+    PERFORM rowship.refuse_capture(TG_RELID);
   END IF;
   -- A mark that a write finds belongs to a delete of its own statement, which will be captured after it.
   IF pg_trigger_depth() > 1 OR ${captures_writes} AND current_setting('rowship.delete_marks_${table_id}', true) <> ''

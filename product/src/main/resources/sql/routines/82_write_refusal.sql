@@ -9,3 +9,16 @@ BEGIN
     MESSAGE = format('the table %s is read-only until "rowship table remove" has reached every office', TG_RELID::regclass),
     HINT = 'Retry later. At the head office, "rowship status" names the awaited offices, and "rowship table remove --cancel" ends the removal.';
 END $$;
+
+-- The capture triggers call it to name the cause for which they refuse a write.
+CREATE OR REPLACE FUNCTION rowship.refuse_capture(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF rowship.is_former_database() THEN
+    RAISE read_only_sql_transaction USING
+      MESSAGE = format('cannot write to %s: the agent of this office has moved to another database, so the edit would not replicate', relation),
+      HINT = 'Connect to the current database of this office. To use this one again, see "Promote a standby" in the runbooks of Rowship.';
+  END IF;
+  RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', relation);
+END $$;
+
+REVOKE ALL ON FUNCTION rowship.refuse_capture FROM PUBLIC;

@@ -62,6 +62,26 @@ class ReplacedServerIT {
     Waits.waitUntilAsserted(() -> cluster.execute(DEPOT, UPDATE));
   }
 
+  /** Another server can have been the office while this one had no agent. */
+  @Test
+  void joinSuspendsTheTokensOfAKeptDatabaseThatHasNotRestarted() throws Exception {
+    cluster.execute(DEPOT, "CALL rowship.acquire_token('rate', '{\"id\": 1}', '2 min')");
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    cluster.execute(DEPOT, UPDATE);
+    CommandResult.runRowship(
+            "join",
+            "--invitation=" + invite("third"),
+            "--keep-database",
+            "--directory=" + cluster.getOffice(DEPOT).getDirectory(),
+            "--database=" + cluster.getOffice(DEPOT).getServer().getAdminUrl())
+        .assertSuccess();
+    assertThatThrownBy(() -> cluster.execute(DEPOT, UPDATE))
+        .extracting("SQLState")
+        .isEqualTo("RS001");
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    Waits.waitUntilAsserted(() -> cluster.execute(DEPOT, UPDATE));
+  }
+
   @Test
   void localClusterEnrolsADiskFromBeforeItsRebuild() throws Exception {
     Path disk = cluster.copyDisk("hub");

@@ -3,6 +3,7 @@ package org.rowship.app.agent;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.rowship.coordination.recovery.FormerDatabases;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.recovery.LocationGuard;
 import org.rowship.core.route.RouteTable;
@@ -82,6 +83,7 @@ final class OfficeContext {
     scheduler = new JobScheduler(pool, tasks);
     LocationGuard.checkLocation(directory, claimConnection);
     Halt.checkAbsent(claimConnection);
+    FormerDatabases.start(directory, claimConnection, tasks);
     LogRepair.repairChannels(claimConnection, officeId);
     LogRetention.deleteAbandonedChunks(claimConnection, officeId);
     ShadowCleaner.completeRestoredExchange(claimConnection);

@@ -19,7 +19,6 @@ import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.pki.CertificateAuthority;
 import org.rowship.storage.catalog.LocalState;
-import org.rowship.storage.catalog.StoredFormat;
 
 /**
  * Creates an office: its certificate, the schema {@code rowship} in its database, and its
@@ -129,7 +128,9 @@ public record OfficeSetup(
         importRetirements(
             writeDirectory(login == null ? createInstaller().renewLogin() : login), template);
     try (Connection connection = getDatabase().connect()) {
-      if (!StoredFormat.needsUpgrade(connection)) {
+      // Format 4 has all that these need.
+      if (Sql.hasRelation(connection, "rowship.current_disk")) {
+        LocationGuard.suspendTokensAfterJoin(connection);
         LocationGuard.acceptCopy(office, connection);
       }
     }

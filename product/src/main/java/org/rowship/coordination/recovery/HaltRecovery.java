@@ -76,7 +76,7 @@ public final class HaltRecovery {
     if (isDryRun) {
       connection.rollback();
     } else {
-
+      FormerDatabases.revokeTokens(connection);
       LocationGuard.acceptCopy(directory, connection);
       connection.commit();
     }

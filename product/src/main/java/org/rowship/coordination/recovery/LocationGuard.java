@@ -14,7 +14,9 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.StateFile;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.AgentLock;
 import org.rowship.storage.catalog.TokenResumption;
+import org.rowship.storage.catalog.WriteRefusal;
 
 /**
  * Halts a copy of the office that starts at another location, and a former primary, before either
@@ -36,6 +38,9 @@ public final class LocationGuard {
     Optional<Halt> halt = findHalt(directory, connection, current);
     if (halt.isPresent()) {
       halt.get().write(connection);
+      if (halt.get().message().equals(FORMER_PRIMARY)) {
+        WriteRefusal.setEnabledForDatabase(connection, true);
+      }
       return;
     }
     recordRestore(directory, connection, current);
@@ -83,9 +88,10 @@ public final class LocationGuard {
     return new StateFile<>(directory.getPrimariesFile(), PrimaryHistory.class);
   }
 
-  /** Also suspends its tokens, which the new primary is about to resume. */
+  /** Also suspends its tokens, which the new primary is about to resume, and refuses writes. */
   public static void haltFormerPrimary(Connection connection, int officeId) throws SQLException {
     Halt.createForCopy(officeId, FORMER_PRIMARY).write(connection);
+    WriteRefusal.setEnabledForDatabase(connection, true);
   }
 
   /** Halts a server whose office has joined again with another key, and ends its agent. */
@@ -97,6 +103,16 @@ public final class LocationGuard {
             "this office has joined again with another key, so this server is replaced; to use its database or deliver its unshipped edits, stop the replacement and run 'rowship join --keep-database' here");
     halt.write(connection);
     throw halt.toException();
+  }
+
+  /**
+   * Suspends the tokens of a database that has got a new key, because another server can have been
+   * the office meanwhile. A running agent is spared: it would have halted in that case.
+   */
+  public static void suspendTokensAfterJoin(Connection connection) throws SQLException {
+    if (AgentLock.tryAcquire(connection)) {
+      FormerDatabases.revokeTokens(connection);
+    }
   }
 
   /** Ends the halt of a copy, and makes the agent accept the location of its next start. */

@@ -59,7 +59,7 @@ final class LocationReader {
         ((FileTime) Files.getAttribute(key, "unix:ctime")).toMillis());
   }
 
-  private static DatabaseIdentity readDatabase(Connection connection) throws SQLException {
+  static DatabaseIdentity readDatabase(Connection connection) throws SQLException {
     String systemId =
         isCallable(connection, "pg_control_system()")
             ? Sql.queryString(connection, "SELECT system_identifier FROM pg_control_system()")

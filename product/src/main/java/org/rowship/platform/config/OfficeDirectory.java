@@ -78,6 +78,10 @@ public final class OfficeDirectory {
     return path.resolve("primaries.json");
   }
 
+  public Path getDatabasesFile() {
+    return path.resolve("databases.json");
+  }
+
   public Path getPath() {
     return path;
   }

@@ -2,11 +2,14 @@ package org.rowship.platform.database;
 
 import static org.rowship.core.topology.DatabaseIdentity.UNKNOWN_TIMELINE;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -89,6 +92,13 @@ public final class Database {
           .put("socketTimeout", "20")
           .buildKeepingLast();
 
+  private static final ImmutableMap<String, String> PROBE_PROPERTIES =
+      ImmutableMap.<String, String>builder()
+          .putAll(SERVER_CHECK_PROPERTIES)
+          .put("connectTimeout", "2")
+          .put("loginTimeout", "5")
+          .buildKeepingLast();
+
   /**
    * The server that a new connection reaches.
    *
@@ -136,6 +146,39 @@ public final class Database {
     return new Database(
         "postgresql://%s:%s@%s%s"
             .formatted(user, password, parsedUrl.address(), query.isEmpty() ? "" : "?" + query));
+  }
+
+  /**
+   * Returns one database with this login for each host of {@code address}, an earlier result of
+   * {@link #getAddress}. Each connects to a standby too.
+   */
+  public List<Database> splitAddress(String address) {
+    int pathIndex = address.indexOf('/');
+    Map<String, String> properties = new HashMap<>(parsedUrl.properties());
+    properties.remove("targetServerType");
+    return Splitter.on(',')
+        .splitToStream(address.substring(0, pathIndex))
+        .map(host -> host + address.substring(pathIndex))
+        .map(
+            single ->
+                new Database(
+                    "postgresql://" + single,
+                    new DatabaseUrl(single, List.of(), properties),
+                    null,
+                    UNKNOWN_TIMELINE))
+        .toList();
+  }
+
+  /** Like {@link #connect}, with short timeouts. Closing {@code tasks} aborts the connection. */
+  public Connection connectForProbe(TaskGroup tasks) throws SQLException {
+    return open(
+        PROBE_PROPERTIES,
+        connection -> {
+          registerAbort(connection, tasks);
+          initializeSession(connection);
+          // A former primary can wait for good for the standby that has replaced it.
+          Sql.execute(connection, "SET synchronous_commit = local");
+        });
   }
 
   /**

@@ -21,6 +21,13 @@ public final class LocalState {
     return Sql.queryLong(connection, "SELECT rowship.get_origin()");
   }
 
+  /** Returns whether an agent has run on the running incarnation. */
+  public static boolean hasAgentStarted(Connection connection) throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT (started_origin = rowship.get_origin()) IS TRUE FROM rowship.local_state");
+  }
+
   /** Returns whether this office has its first copy of the rows. */
   public static boolean hasRows(Connection connection) throws SQLException {
     return Sql.queryBoolean(connection, "SELECT has_rows FROM rowship.local_state");

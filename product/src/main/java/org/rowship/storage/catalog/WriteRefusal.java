@@ -5,7 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.rowship.platform.database.Sql;
 
-/** The trigger that makes a table read-only for applications while it is being removed. */
+/** Makes a table that is being removed read-only for applications, or all replicated tables. */
 public final class WriteRefusal {
   private WriteRefusal() {}
 
@@ -17,6 +17,18 @@ public final class WriteRefusal {
             ? "CREATE OR REPLACE TRIGGER \"!rowship_removal\" BEFORE INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION rowship.refuse_write_before_removal()"
             : "DROP TRIGGER IF EXISTS \"!rowship_removal\" ON %s";
     Sql.execute(connection, statement.formatted(tableName));
+  }
+
+  /** Makes the capture triggers refuse each write. Does nothing in a database of format 4. */
+  public static void setEnabledForDatabase(Connection connection, boolean isEnabled)
+      throws SQLException {
+    if (Sql.queryBoolean(connection, "SELECT to_regproc('rowship.is_former_database') IS NOT NULL")
+        && Sql.queryBoolean(connection, "SELECT rowship.is_former_database()") != isEnabled) {
+      Sql.execute(
+          connection,
+          "CREATE OR REPLACE FUNCTION rowship.is_former_database() RETURNS boolean LANGUAGE sql IMMUTABLE AS 'SELECT %s'"
+              .formatted(isEnabled));
+    }
   }
 
   /** Returns the qualified names of the tables that are being removed. */
