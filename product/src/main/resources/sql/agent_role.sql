@@ -10,10 +10,12 @@ DECLARE
 BEGIN
   FOREACH command IN ARRAY ARRAY(
     SELECT format('ALTER TABLE %s OWNER TO %I', c.oid::regclass, ${agent_name}) FROM pg_class c
-    WHERE relnamespace = 'rowship'::regnamespace AND relkind IN ('r', 'p', 'v', 'S') AND NOT EXISTS (
+    WHERE relnamespace = 'rowship'::regnamespace AND relkind IN ('r', 'p', 'v', 'm', 'S') AND NOT EXISTS (
       SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND relkind = 'S' AND deptype IN ('a', 'i'))
     UNION ALL
     SELECT format('ALTER TYPE %s OWNER TO %I', reltype::regtype, ${agent_name}) FROM pg_class WHERE relnamespace = 'rowship'::regnamespace AND relkind = 'c'
+    UNION ALL
+    SELECT format('ALTER DOMAIN %s OWNER TO %I', oid::regtype, ${agent_name}) FROM pg_type WHERE typnamespace = 'rowship'::regnamespace AND typtype = 'd'
     UNION ALL
     SELECT format('ALTER STATISTICS rowship.%I OWNER TO %I', stxname, ${agent_name}) FROM pg_statistic_ext WHERE stxnamespace = 'rowship'::regnamespace
     UNION ALL

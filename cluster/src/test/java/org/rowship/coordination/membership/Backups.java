@@ -43,6 +43,20 @@ public record Backups(TestCluster cluster, String office) {
     runTool("pg_restore", dump.toString());
   }
 
+  /** Restores one {@code --section} of {@code dump}. The first one replaces the database. */
+  public void restoreDumpSection(Path dump, String section, String... options)
+      throws IOException, SQLException {
+    if (section.equals("pre-data")) {
+      recreateDatabase(readOwner());
+    }
+    runTool(
+        "pg_restore",
+        ObjectArrays.concat(
+            new String[] {"--exit-on-error", "--section=" + section, dump.toString()},
+            options,
+            String.class));
+  }
+
   private String readOwner() throws SQLException {
     return cluster.queryString(
         office, "SELECT datdba::regrole FROM pg_database WHERE datname = current_database()");
