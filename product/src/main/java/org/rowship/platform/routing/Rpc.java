@@ -52,6 +52,12 @@ public final class Rpc {
   private static final Endpoint<Inquiry, CallState> INQUIRE =
       new Endpoint<>("rpc/inquire", Inquiry.class, CallState.class);
 
+  /**
+   * A request up to this size is repeated after each refused inquiry. An office of format 4 runs it
+   * at most once, and one of format 3 ignores the repetition.
+   */
+  private static final int MAX_BLIND_REPETITION_BYTES = 4 << 10;
+
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration FIRST_INQUIRY_DELAY = Duration.ofSeconds(1);
   private static final Duration INQUIRY_INTERVAL = Duration.ofSeconds(2);
@@ -220,16 +226,22 @@ public final class Rpc {
                 INQUIRY_TIMEOUT)
             .whenComplete(
                 (state, failure) -> {
-                  if (failure == null
-                      || (failure.getCause() instanceof RpcException cause && !cause.isTimeout())) {
+                  boolean isRefused =
+                      failure != null
+                          && failure.getCause() instanceof RpcException cause
+                          && !cause.isTimeout();
+                  if (failure == null || isRefused) {
                     call.lastAnswerNanos = ticker.read();
                   }
+                  boolean mayBeLost =
+                      failure == null
+                          ? state != CallState.RUNNING
+                          : isRefused && call.request.length <= MAX_BLIND_REPETITION_BYTES;
                   // An inquiry that preceded the last repetition says nothing about that one.
-                  if (failure == null
-                      && state != CallState.RUNNING
+                  if (mayBeLost
                       && !call.response.isDone()
                       && call.repetitionCount.compareAndSet(repetitionCount, repetitionCount + 1)) {
-                    repeatOrFailCall(key, call, state);
+                    repeatOrFailCall(key, call, isRefused ? CallState.REPEATABLE : state);
                   }
                 });
   }

@@ -1,6 +1,7 @@
 package org.rowship.platform.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
@@ -41,6 +42,23 @@ class RpcRepetitionTest {
   void lostRequestIsRepeated() throws Exception {
     CompletableFuture<Integer> call = startServerAndCall();
     takeDelivery();
+    exchangeInquiry();
+    deliverMessages(2);
+    assertThat(call).isCompletedWithValue(1);
+  }
+
+  @Test
+  void lostRequestIsRepeatedToAServerOfFormat4() throws Exception {
+    CompletableFuture<Integer> call = startServerAndCall();
+    takeDelivery();
+    // Such a server has no handler for the inquiry, but takes repetitions.
+    Router.Handler onRequest = handlers.get("2rpc1.request");
+    handlers.put(
+        "2rpc1.request",
+        (senderId, body) -> {
+          long callId = assertDoesNotThrow(() -> RpcMessage.decode(body)).callId();
+          onRequest.onMessage(senderId, RpcMessage.encode(callId, "unknown", new byte[] {'0'}));
+        });
     exchangeInquiry();
     deliverMessages(2);
     assertThat(call).isCompletedWithValue(1);
