@@ -54,7 +54,7 @@ def check_record(record_directory: Path, fault_file: Path, log_directory: Path, 
 
 
 def get_initial_parents(arguments: argparse.Namespace) -> dict[str, str | None]:
-    """Release 0.3.0 has no subscriptions, so the partial depots join after an upgrade."""
+    """Releases 0.3.0 and 0.4.0 have no subscriptions, so the partial depots join after an upgrade."""
     late_offices = schema.build_subscriptions(arguments.partial_depots if arguments.upgrade_from else 0)
     return {office: parent for office, parent in schema.build_parents(arguments.offices).items() if office not in late_offices}
 
@@ -248,7 +248,7 @@ def build_parser() -> argparse.ArgumentParser:
     local.add_argument("--failovers", action="store_true", help="add lost hubs, two hubs that fail together, and flapping links")
     local.add_argument("--fault-gap", type=float, default=4, help="mean seconds between the starts of two faults")
     local.add_argument("--rowship", default=shlex.quote(str(Path(__file__).parents[1] / "bin/rowship")), help="the command")
-    local.add_argument("--upgrade-from", default="", help="the command of release 0.3.0, which each office runs at first")
+    local.add_argument("--upgrade-from", default="", help="the command of release 0.3.0 or 0.4.0, which each office runs at first")
     local.add_argument("--upgrade-seconds", type=float, default=60, help="duration of the rolling upgrade, which precedes --seconds")
     local.add_argument("--base-port", type=int, help="the first of 4 ports for each office and one more")
     local.add_argument("--other-postgres-bin", type=Path, help="PostgreSQL's programs for every second office")

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.coordination.membership.Backups;
 import org.rowship.coordination.membership.LiveTraffic;
 import org.rowship.testing.DependentSteps;
+import org.rowship.testing.ReleasedBuild;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
@@ -130,5 +131,24 @@ class Format4UpgradeIT {
   @Order(7)
   void restoredDumpIsUpgraded() throws Exception {
     UpgradeSteps.restoreAndUpgradeDepot(cluster, dump);
+  }
+
+  /** The refusal precedes the use of the database, which does not exist. */
+  @Test
+  @Order(8)
+  void upgradedParentRefusesAJoinOfTheReleasedBuild() throws Exception {
+    Path invitation = cluster.getDirectory().resolve("_invitation");
+    cluster
+        .runCommand(
+            "office", "invite", "added", "--id=9", "--parent=head", "--output=" + invitation)
+        .assertSuccess();
+    ReleasedBuild.runRowship(
+            ReleasedVersion.FORMAT_4,
+            List.of(
+                "join",
+                "--invitation=" + invitation,
+                "--database=" + cluster.getOffice("head").getServer().getAdminUrl() + "_added",
+                "--directory=" + cluster.getDirectory().resolve("_added")))
+        .assertFailure("the invited office has an earlier release than its parent");
   }
 }
