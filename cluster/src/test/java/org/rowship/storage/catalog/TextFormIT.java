@@ -26,13 +26,18 @@ class TextFormIT {
       CREATE TABLE sample (id int PRIMARY KEY, query short_query, span seg, measurements measurement[]);
       CREATE TABLE saved_search (id int PRIMARY KEY, query tsquery);
       CREATE TABLE tariff (id int PRIMARY KEY, formula jsonpath, zone circle, rounding regproc, opens_at timetz);
+      CREATE TEXT SEARCH CONFIGURATION freight (COPY = english);
+      CREATE TABLE note (id int PRIMARY KEY, configuration regconfig);
+      CREATE FUNCTION return_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+      CREATE TRIGGER return_row BEFORE INSERT ON note FOR EACH ROW EXECUTE FUNCTION return_row();
+      ALTER TABLE note ENABLE ALWAYS TRIGGER return_row;
       """;
 
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
           "head: {id: 1}\ndepot: {id: 2, parent: head}",
-          "parcel: {}\nsample: {}\ntariff: {}",
+          "parcel: {}\nsample: {}\ntariff: {}\nnote: {}",
           SCHEMA);
 
   @Test
@@ -97,6 +102,16 @@ class TextFormIT {
     assertThat(cluster.queryString("depot", query))
         .startsWith("t|")
         .isEqualTo(cluster.queryString("head", query));
+  }
+
+  @Test
+  void replicaTriggerPassesANameThatEachSessionPrintsDifferently() throws Exception {
+    cluster.execute("depot", "INSERT INTO note VALUES (1, 'freight')");
+    cluster.execute(
+        "depot", "SET LOCAL quote_all_identifiers = on; INSERT INTO note VALUES (2, 'english')");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryStrings("head", "SELECT configuration FROM note ORDER BY id"))
+        .containsExactly("freight", "english");
   }
 
   @Test

@@ -80,7 +80,12 @@ public final class TriggerCheck {
   private static void checkGroup(
       ApplyTransaction transaction, SchemaVersion schemaVersion, WinnerReader.Group stored)
       throws SQLException {
-    checkRows(schemaVersion, stored.keys(), stored.rows());
+    // The text form of a value such as a regconfig depends on the session that printed it.
+    List<Change> suspects = findOtherImages(schemaVersion, stored.keys(), stored.rows());
+    if (!suspects.isEmpty()
+        && !transaction.getRowStore(schemaVersion).findDifferentRows(suspects).isEmpty()) {
+      throw createException("a row", schemaVersion);
+    }
     // Whichever change wins, its key has a row or a tombstone, unless a trigger moved the row.
     List<Change> absent = FastPath.excludeKeys(stored.keys(), stored.rows());
     List<Change> moved =
@@ -91,10 +96,12 @@ public final class TriggerCheck {
     }
   }
 
-  private static void checkRows(
+  /** Returns the {@code changes} whose stored {@code rows} have their IDs, but other bytes. */
+  private static List<Change> findOtherImages(
       SchemaVersion schemaVersion, List<Change> changes, List<Change> rows) throws SQLException {
     ListMultimap<RowKey, Change> changesByKey = ArrayListMultimap.create();
     Set<ChangeId> ids = new HashSet<>();
+    List<Change> suspects = new ArrayList<>();
     for (Change change : changes) {
       changesByKey.put(change.key(), change);
       ids.add(change.id());
@@ -107,10 +114,11 @@ public final class TriggerCheck {
                 .findFirst()
                 .orElseThrow(() -> createKeyException(schemaVersion, stored.key()));
         if (!Arrays.equals(stored.values(), change.values())) {
-          throw createException("a row", schemaVersion);
+          suspects.add(change);
         }
       }
     }
+    return suspects;
   }
 
   private static SQLException createKeyException(SchemaVersion schemaVersion, RowKey key) {
