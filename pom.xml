@@ -27,8 +27,8 @@
     <output.name>target</output.name>
     <skipJvmTests>false</skipJvmTests>
     <skipClusterTests>false</skipClusterTests>
-    <!-- Each class of real-process tests runs a cluster, which keeps about 1.5 cores busy. -->
-    <it.forkCount>0.63C</it.forkCount>
+    <!-- Each class of real-process tests runs a cluster, which keeps 2 to 3 cores busy. -->
+    <it.forkCount>0.38C</it.forkCount>
     <it.temporaryDirectory>${java.io.tmpdir}</it.temporaryDirectory>
     <jackson.version>2.23.0</jackson.version>
     <netty.version>4.2.21.Final</netty.version>

@@ -27,6 +27,8 @@ ROWSHIP = os.path.abspath(shutil.which(os.environ.get("ROWSHIP", "")) or os.envi
 PARENTS = {"head": None, "hub-1": "head", "hub-2": "head", "depot-1": "hub-1", "depot-2": "hub-2"}
 DEPOT_A, DEPOT_B = "depot-1", "depot-2"
 SERVER_SETTINGS = {"shared_buffers": "64MB", "max_wal_size": "128MB"}
+# Rowship closes a silent link after 15 s. A shorter cut only delays the TCP connection.
+LINK_TIMEOUT_SECONDS = 17
 ITEM_SCHEMA = "CREATE TABLE item (id bigint PRIMARY KEY DEFAULT rowship.next_key(), value text);"
 CASES = {}
 

@@ -1,0 +1,411 @@
+#!/usr/bin/python3
+"""Cases for restores, keys, conflicts and readers."""
+
+import concurrent.futures
+import io
+import os
+import re
+import shutil
+import subprocess
+import sys
+import time
+
+import psycopg2
+
+from documented_support import (
+    CHAIN, CONVERGENCE_SECONDS, DEPOT_A, FOUR_OFFICES, HEAD, HUB_A, HUB_B, SmallCluster, TWO_OFFICES, accept_refusal, build_acquire_sql,
+    build_seed_sql, copy_disk, create_base_backup, expire_log, get_item_value, get_status_problems, insert_padding, poll_condition, replace_port,
+    require_condition, restore_data_directory, restore_disk, roll_back_volume, start_agents, start_database_with_environment, start_office,
+    start_unless_refused, stop_agents, update_items)
+from harness import CASES, ITEM_SCHEMA, assert_equal, assert_exercised, assert_true, find_free_ports, format_line, run_cases
+
+OTHER_SCHEMA = "CREATE TABLE other_item (id bigint PRIMARY KEY DEFAULT rowship.next_key(), value text);"
+
+
+def add_case(name, description, function, *arguments):
+    """Registers function(*arguments) as the case name. description states the expected behavior."""
+
+    def run_case():
+        return accept_refusal(function, *arguments)
+
+    run_case.__doc__ = description
+    CASES[name] = run_case
+
+
+class PreviousReleaseCluster(SmallCluster):
+    """A cluster that release 0.3.0 creates and runs until upgrade_offices."""
+
+    def run_command(self, *arguments, **options):
+        if arguments[:2] != ("cluster", "up"):
+            return super().run_command(*arguments, **options)
+        assert_exercised(os.environ.get("ROWSHIP_0_3_0"), "ROWSHIP_0_3_0 is not set; it must name the executable of release 0.3.0")
+        return subprocess.run([os.environ["ROWSHIP_0_3_0"], *map(str, arguments), "--directory", self.directory],
+                              stdin=subprocess.DEVNULL, capture_output=True, timeout=300, check=True)
+
+    def upgrade_offices(self):
+        for office in self.offices:
+            stop_agents(self, office)
+            start_agents(self, office)
+            require_condition(lambda: self.run_command("upgrade", "--office", office, check=False, environment={
+                "ROWSHIP_DATABASE": self.urls[office]["admin_url"]}).returncode == 0, f"the upgrade of {office}")
+        self.assert_converged()
+
+
+def copy_office(cluster, office, copy_name):
+    """Starts a server on a base backup of office, and copies the office's directory. The copy dials its parent directly."""
+    database_port, admin_port = find_free_ports(2)
+    data_directory = create_base_backup(cluster, office, f"{copy_name}-postgres")
+    (data_directory / "postgresql.auto.conf").write_text(f"port = {database_port}\n")
+    cluster.start_server(data_directory, cluster.postgres_bin)
+    cluster.urls[copy_name] = {key: replace_port(url, database_port) for key, url in cluster.urls[office].items()}
+    directory = cluster.added_directories[copy_name] = cluster.root / copy_name
+    shutil.copytree(cluster.directory / office, directory, ignore=shutil.ignore_patterns("postgres"))
+    settings = replace_port((directory / "office.yaml").read_text(), database_port)
+    settings = re.sub(r"(?m)^(listen|admin_listen|socks_proxy|cluster_directory):.*\n", "", settings)
+    (directory / "office.yaml").write_text(f"{settings}admin_listen: 127.0.0.1:{admin_port}\n")
+
+
+def run_staging_copy(is_backup_old):
+    with PreviousReleaseCluster(TWO_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(100)) as cluster:
+        if is_backup_old:
+            copy_office(cluster, HUB_A, "staging")
+        cluster.upgrade_offices()
+        if not is_backup_old:
+            copy_office(cluster, HUB_A, "staging")
+        cluster.run_sql("staging", "DELETE FROM item")
+        stop_agents(cluster, HUB_A)
+        cluster.start_added_agent("staging")
+        poll_condition(lambda: cluster.added_agents["staging"].poll() is not None or cluster.get_value(HEAD, "SELECT count(*) FROM item") < 100, 100)
+        cluster.kill_added_agent("staging")
+        last_log_line = format_line((cluster.root / "staging-agent.log").read_text().strip().splitlines()[-1], 300)
+        start_agents(cluster, HUB_A)
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT count(*) FROM item", [(100,)])
+        return f"the offices have their 100 rows; last log line of the copy: {last_log_line}"
+
+
+add_case("staging_copy_of_old_backup", "A staging copy of a backup from before the upgrade ships no deletes while its office is offline.",
+         run_staging_copy, True)
+add_case("staging_copy_of_old_backup_control", "A copy from after the upgrade ships none.", run_staging_copy, False)
+
+
+def run_stale_save(counter_column, stale_statement):
+    schema = f"CREATE TABLE item (id bigint PRIMARY KEY, status text, address text, note text, {counter_column} int NOT NULL);"
+    with SmallCluster(TWO_OFFICES, schema, ["item"], "INSERT INTO item VALUES (1, 'new', 'old address', '', 0);") as cluster:
+        stop_agents(cluster, HUB_A)
+        cluster.run_sql(HUB_A, f"UPDATE item SET status = 'packed', {counter_column} = 1 WHERE id = 1 AND {counter_column} = 0")
+        cluster.run_sql(HEAD, f"UPDATE item SET address = 'winning address', {counter_column} = 1 WHERE id = 1 AND {counter_column} = 0")
+        # A user at hub-1 loads the row here: ('packed', 'old address', '', 1).
+        start_agents(cluster, HUB_A)
+        cluster.assert_converged()
+        assert_exercised(cluster.get_value(HUB_A, "SELECT address FROM item") == "winning address", "the edit of head has not won")
+        error = cluster.try_sql(HUB_A, f"{stale_statement.format(counter_column)} WHERE id = 1 AND {counter_column} = 1")
+        cluster.assert_converged()
+        query = """SELECT (SELECT count(*) FROM item WHERE address = 'winning address')
+            + (SELECT count(*) FROM rowship.conflict c WHERE c::text LIKE '%winning address%')"""
+        for office in cluster.offices:
+            assert_true(poll_condition(lambda: cluster.get_value(office, query), 15),
+                        f"the stale statement passed its optimistic lock, and the winner's address is in neither the table nor the conflict "
+                        f"log of {office}: {cluster.run_sql(office, 'SELECT status, address FROM item')}")
+        return f"the winner's address is kept; the statement's error: {error}"
+
+
+FULL_SAVE_SQL = "UPDATE item SET status = 'packed', address = 'old address', note = 'fragile', {} = 2"
+add_case("stale_orm_delete", "An ORM delete that was loaded before a conflict's winner arrived fails, or logs the winner.",
+         run_stale_save, "version", "DELETE FROM item")
+add_case("stale_orm_delete_control", "So does a full save under a counter column named version.", run_stale_save, "version", FULL_SAVE_SQL)
+
+
+def run_eviction_cascade(cascade_sql, is_separate):
+    schema = """CREATE TABLE customer (id bigint PRIMARY KEY, code text UNIQUE);
+        CREATE TABLE audit (operation text); CREATE TABLE note (id int PRIMARY KEY, customer_id bigint);"""
+    bodies = {"audit_customer": ("INSERT OR DELETE", "INSERT INTO public.audit VALUES (TG_OP);"
+                                 + ("" if is_separate else f" IF TG_OP = 'DELETE' THEN {cascade_sql}; END IF;"))}
+    if is_separate:
+        bodies["cascade_customer"] = ("DELETE", f"{cascade_sql};")
+    for name, (events, body) in bodies.items():
+        schema += f"""CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body} RETURN NULL; END $$;
+            CREATE TRIGGER {name} AFTER {events} ON customer FOR EACH ROW EXECUTE FUNCTION {name}();
+            ALTER TABLE customer ENABLE ALWAYS TRIGGER {name};"""
+    with start_unless_refused(SmallCluster(TWO_OFFICES, schema, ["customer"]), not is_separate and "audit_customer") as cluster:
+        stop_agents(cluster, HUB_A)
+        cluster.run_sql(HUB_A, "INSERT INTO customer VALUES (1, 'A')", "INSERT INTO note VALUES (1, 1)")
+        cluster.run_sql(HEAD, "INSERT INTO customer VALUES (2, 'A')")
+        start_agents(cluster, HUB_A)
+        require_condition(lambda: cluster.run_sql(HUB_A, "SELECT id FROM customer") == [(2,)], "the eviction of customer 1")
+        cluster.run_sql(HEAD, "UPDATE customer SET code = 'B' WHERE id = 2")
+        require_condition(lambda: cluster.get_value(HUB_A, "SELECT count(*) FROM customer") == 2, "the return of customer 1")
+        assert_equal(cluster.run_sql(HUB_A, "TABLE note"), [(1, 1)], "the local table note, whose customer nobody has deleted")
+        return "the note has its customer"
+
+
+UPDATE_CASCADE_SQL = "UPDATE public.note SET customer_id = NULL WHERE customer_id = OLD.id"
+add_case("eviction_runs_update_cascade", "An eviction and a return leave local rows unchanged under one audit and SET NULL function.",
+         run_eviction_cascade, UPDATE_CASCADE_SQL, False)
+add_case("eviction_runs_update_cascade_control", "The same, with the cascade in a function of its own.",
+         run_eviction_cascade, UPDATE_CASCADE_SQL, True)
+
+
+def run_keys_from_ticket_table(tables, declaration_sql=""):
+    schema = "CREATE TABLE ticket (id bigserial PRIMARY KEY); CREATE TABLE item (id bigint PRIMARY KEY, value text);" + declaration_sql
+    refusal_pattern = "ticket" not in tables and not declaration_sql and r"ticket_id_seq|item\.id"
+    with start_unless_refused(SmallCluster(TWO_OFFICES, schema, tables), refusal_pattern) as cluster:
+        cluster.cut_link(HUB_A)
+        for office in cluster.offices:
+            cluster.run_sql(office, f"WITH t AS (INSERT INTO ticket DEFAULT VALUES RETURNING id) INSERT INTO item SELECT id, '{office}' FROM t")
+        cluster.heal_link(HUB_A)
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT value FROM item ORDER BY 1", [(HEAD,), (HUB_A,)])
+        return "both rows are in the table"
+
+
+add_case("declared_local_sequence_ignored", "They differ if that sequence is declared `ranged`, as the manual advises.",
+         run_keys_from_ticket_table, ["item"], "COMMENT ON SEQUENCE ticket_id_seq IS 'rowship: ranged';")
+
+
+def run_join(join_sql):
+    schema = "CREATE TABLE dock (dock_id bigint PRIMARY KEY, name text); CREATE TABLE visit (visit_id bigint PRIMARY KEY, dock_id bigint);"
+    with SmallCluster((HEAD,), schema, ["dock", "visit"]) as cluster:
+        cluster.run_sql(HEAD, "INSERT INTO dock VALUES (1, 'north')", "INSERT INTO visit VALUES (1, 1), (2, 1)")
+        try:
+            row_count = cluster.get_value(HEAD, f"SELECT count(*) FROM visit {join_sql}")
+        except psycopg2.errors.FeatureNotSupported as error:
+            return f"the query is refused: {error}"
+        assert_equal(row_count, 2, f"the row count of visit {join_sql}")
+        return "the join returns 2 rows"
+
+
+add_case("natural_join", "A NATURAL JOIN of replicated tables returns the rows of plain tables, or fails with 0A000.",
+         run_join, "NATURAL JOIN dock")
+add_case("natural_join_control", "JOIN ... USING returns them.", run_join, "JOIN dock USING (dock_id)")
+
+
+def run_restore_after_log_expiry(is_log_expired):
+    with SmallCluster(TWO_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(10)) as cluster:
+        stop_agents(cluster, HEAD)
+        update_items(cluster, HUB_A, "in backup", range(1, 11))
+        backup_directory = create_base_backup(cluster, HUB_A, "backup")
+        start_agents(cluster, HEAD)
+        cluster.assert_converged()
+        cluster.run_sql(HEAD, "UPDATE item SET value = 'later edit'")
+        cluster.assert_converged()
+        end_time = cluster.get_value(HEAD, "SELECT now()")
+        for office in cluster.offices:
+            insert_padding(cluster, office, 9)
+        cluster.assert_converged()
+        if is_log_expired:
+            expire_log(cluster, HEAD, 2, end_time)
+        restore_data_directory(cluster, HUB_A, backup_directory)
+        start_office(cluster, HUB_A)
+        cluster.assert_converged()
+        poll_condition(lambda: cluster.get_value(HEAD, "SELECT count(*) FROM rowship.conflict WHERE state = 'open'"), 30)
+        cluster.assert_rows("SELECT losing_row->>'value', winning_row->>'value', count(*) FROM rowship.conflict WHERE state = 'open' GROUP BY 1, 2", [])
+        return "no office has an open conflict"
+
+
+add_case("old_backup_false_conflicts", "A backup's last edits, which head received and then replaced, are no open conflicts after its restore.",
+         run_restore_after_log_expiry, True)
+add_case("old_backup_false_conflicts_control", "They are none while head has their log.", run_restore_after_log_expiry, False)
+
+
+def copy_table(cursor, source):
+    output = io.StringIO()
+    cursor.copy_expert(f"COPY {source} TO STDOUT", output)
+    return output.getvalue().splitlines()
+
+
+def run_copy_across_rewrite(source):
+    schema = "CREATE TABLE item (id bigint PRIMARY KEY, amount int); CREATE TABLE total (id bigint PRIMARY KEY, amount int);"
+    with SmallCluster((HEAD,), schema, ["item", "total"], "INSERT INTO item VALUES (1, 10); INSERT INTO total VALUES (1, 10);") as cluster, \
+            cluster.open_connection(HEAD) as connection:
+        cursor = connection.cursor()
+        cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.run_sql(HEAD, "BEGIN; INSERT INTO item VALUES (2, 5); UPDATE total SET amount = 15; COMMIT")
+        cluster.apply_migration("ALTER TABLE item ALTER amount TYPE bigint")
+        try:
+            exported_rows = copy_table(cursor, source), copy_table(cursor, "total (amount)")
+        except psycopg2.Error as error:
+            return f"the export is refused with {error.pgcode}"
+        assert_equal(exported_rows, (["10"], ["10"]), "the items and the total in one REPEATABLE READ export")
+        return "the export shows its snapshot"
+
+
+add_case("copy_to_across_rewrite", "`COPY table TO` in an older REPEATABLE READ transaction shows its snapshot or fails after a rewrite.",
+         run_copy_across_rewrite, "item (amount)")
+add_case("copy_to_across_rewrite_control", "So does `COPY (query) TO`.", run_copy_across_rewrite, "(SELECT amount FROM item)")
+
+
+def run_link_delete(has_foreign_keys):
+    references = ("REFERENCES person", "REFERENCES team") if has_foreign_keys else ("", "")
+    schema = """CREATE TABLE person (id bigint PRIMARY KEY); CREATE TABLE team (id bigint PRIMARY KEY);
+        CREATE TABLE member (id bigserial PRIMARY KEY, person_id bigint {}, team_id bigint {}, created_at timestamptz DEFAULT now(),
+                             UNIQUE (person_id, team_id));""".format(*references)
+    with SmallCluster(TWO_OFFICES, schema, ["person", "team", "member"], "INSERT INTO person VALUES (1); INSERT INTO team VALUES (1);") as cluster:
+        stop_agents(cluster, HUB_A)
+        for office in cluster.offices:
+            cluster.run_sql(office, "INSERT INTO member (person_id, team_id) VALUES (1, 1)")
+        start_agents(cluster, HUB_A)
+        cluster.assert_converged()
+        require_condition(lambda: cluster.get_value(HEAD, "SELECT count(*) FROM rowship.conflict WHERE state = 'open'"), "the eviction at head")
+        cluster.run_sql(HEAD, "DELETE FROM member WHERE person_id = 1 AND team_id = 1")
+        poll_condition(lambda: cluster.get_value(HEAD, "SELECT count(*) FROM member"), 15)
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT person_id, team_id FROM member", [])
+        return "the link stays deleted"
+
+
+add_case("deleted_link_returns", "A link that two offices added, and that was then deleted, stays deleted in a table without foreign keys.",
+         run_link_delete, False)
+add_case("deleted_link_returns_control", "It stays deleted in a table with foreign keys.", run_link_delete, True)
+
+
+def run_key_round_trip(office):
+    with SmallCluster(FOUR_OFFICES, "CREATE TABLE item (id bigserial PRIMARY KEY, value int);", ["item"]) as cluster:
+        rows = cluster.run_sql(office, "INSERT INTO item (value) SELECT generate_series(1, 100) RETURNING id, value")
+        # JSON.parse in JavaScript converts each number to a double, as float does.
+        wrong_count = sum(cluster.run_sql(office, f"SELECT value FROM item WHERE id = {int(float(key))}") != [(value,)] for key, value in rows)
+        assert_true(not wrong_count, f"as doubles, {wrong_count} of 100 keys of {office} select another row or none, such as {rows[0][0]}")
+        return f"the keys of {office} are safe integers"
+
+
+add_case("keys_exceed_safe_integers", "Default bigserial keys of the office with ID 4 survive a JavaScript client.", run_key_round_trip, DEPOT_A)
+add_case("keys_exceed_safe_integers_control", "Those of the office with ID 3 survive it.", run_key_round_trip, HUB_B)
+
+
+def assert_later_edit_arrives(cluster, origin, destination):
+    cluster.run_sql(origin, "INSERT INTO other_item (value) VALUES ('unrelated')")
+    assert_true(poll_condition(lambda: cluster.get_value(destination, "SELECT count(*) FROM other_item"), CONVERGENCE_SECONDS + 10),
+                f"a later insert of {origin} into another table has not reached {destination} after {CONVERGENCE_SECONDS + 10} s; "
+                f"status: {get_status_problems(cluster, destination)}")
+    return f"the later insert has reached {destination}"
+
+
+def run_direct_constraint(value):
+    with SmallCluster(TWO_OFFICES, ITEM_SCHEMA + OTHER_SCHEMA, ["item", "other_item"]) as cluster:
+        cluster.try_sql(HUB_A, "ALTER TABLE item ADD CHECK (length(value) <= 10)")
+        cluster.try_sql(HEAD, f"INSERT INTO item (value) VALUES ('{value}')")
+        return assert_later_edit_arrives(cluster, HEAD, HUB_A)
+
+
+add_case("direct_check_blocks_origin", "A CHECK that one office adds is refused, or does not stop another office's later changes.",
+         run_direct_constraint, "more than ten characters")
+add_case("direct_check_blocks_origin_control", "It stops nothing if no row violates it.", run_direct_constraint, "short")
+
+
+def assert_token_usable(cluster, office, key, subject):
+    error = (cluster.try_sql(office, build_acquire_sql("item", key, CONVERGENCE_SECONDS - 10))
+             or cluster.try_sql(office, f"UPDATE item SET value = 'after start' WHERE id = {key}"))
+    assert_true(not error, f"{subject}: {format_line(error)}")
+    return f"{office} wrote the row"
+
+
+def run_restored_hub(is_depot_offline):
+    with SmallCluster(CHAIN, ITEM_SCHEMA, ["item"], build_seed_sql(1), token_tables=["item"]) as cluster:
+        cluster.run_sql(HUB_A, build_acquire_sql("item", 1, 30), "UPDATE item SET value = 'before backup'")
+        cluster.assert_converged()
+        if is_depot_offline:
+            stop_agents(cluster, DEPOT_A)
+        restore_data_directory(cluster, HUB_A, create_base_backup(cluster, HUB_A, "backup"))
+        start_office(cluster, HUB_A)
+        return assert_token_usable(cluster, HEAD, 1, "head and the holder hub-1 are connected, but the token does not move")
+
+
+add_case("restored_hub_with_offline_depot", "A restored hub's token moves to head while one of its depots is offline.", run_restored_hub, True)
+add_case("restored_hub_with_offline_depot_control", "It moves while the depot is online.", run_restored_hub, False)
+
+
+def run_volume_rollback(is_recognized):
+    with SmallCluster(CHAIN, ITEM_SCHEMA, ["item"], build_seed_sql(1), token_tables=["item"]) as cluster:
+        cluster.run_sql(HUB_A, build_acquire_sql("item", 1, 30), "UPDATE item SET value = 'start'")
+        cluster.assert_converged()
+        disk_directory = copy_disk(cluster, HUB_A)
+        cluster.assert_converged()
+        require_condition(lambda: cluster.get_value(HUB_A, """SELECT is_writable FROM rowship.get_token_status('item', '{"id": 1}')"""), "the token")
+        cluster.assert_converged()
+        stop_agents(cluster, HEAD)
+        cluster.run_sql(HUB_A, "UPDATE item SET value = value || ', first edit'")
+        require_condition(lambda: get_item_value(cluster, DEPOT_A, 1) == "start, first edit", "the first edit at depot-1")
+        stop_agents(cluster, DEPOT_A)
+        (restore_disk if is_recognized else roll_back_volume)(cluster, HUB_A, disk_directory)
+        start_agents(cluster, HEAD)
+        start_office(cluster, HUB_A)
+
+        def try_second_edit():
+            return not cluster.try_sql(HUB_A, "UPDATE item SET value = value || ', second edit'")
+
+        is_written = poll_condition(try_second_edit, 20)
+        start_agents(cluster, DEPOT_A)
+        if not is_written:
+            require_condition(try_second_edit, "the second edit")
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT value, (SELECT count(*) FROM rowship.conflict) FROM item", [("start, first edit, second edit", 0)])
+        return "the protected row has both edits"
+
+
+add_case("volume_rollback_protected_conflict", "After the rollback of a hub's volume, its protected row keeps an edit that only an offline depot has.",
+         run_volume_rollback, False)
+add_case("volume_rollback_protected_conflict_control", "It keeps that edit after a restore by file copy.", run_volume_rollback, True)
+
+
+def run_clock_step(agent_state, statement):
+    with SmallCluster(TWO_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(1), token_tables=["item"]) as cluster, \
+            concurrent.futures.ThreadPoolExecutor() as executor:
+        library = subprocess.run(["faketime", "-f", "+0", "printenv", "LD_PRELOAD"], capture_output=True, text=True, check=True).stdout.strip()
+        clock_file = cluster.write_file("clock-offset", "+0\n")
+        clock_file.chmod(0o644)
+        start_database_with_environment(cluster, HUB_A, f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={clock_file}", "FAKETIME_NO_CACHE=1",
+                                        "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1")
+        cluster.assert_converged()
+        stop_agents(cluster, HEAD)
+        if agent_state == "stopped":
+            stop_agents(cluster, HUB_A)
+        cluster.run_sql(HUB_A, "INSERT INTO item (value) VALUES ('undelivered')")
+        with cluster.open_connection(HUB_A) as connection:
+            start_time = time.monotonic()
+            call = executor.submit(connection.cursor().execute, statement)
+            time.sleep(1)
+            if agent_state == "paused":
+                cluster.run_command("cluster", "pause", HUB_A, "--process", "agent")
+            if call.done():
+                assert_exercised(time.monotonic() - start_time < 20, "the call has timed out before the clock step")
+                return f"the call ended before the clock step: {format_line(call.exception())}"
+            cluster.write_file("next-offset", "-3600\n").replace(clock_file)
+            concurrent.futures.wait([call], timeout=60)
+            is_done, seconds = call.done(), time.monotonic() - start_time
+            connection.cancel()
+            concurrent.futures.wait([call])
+        assert_true(is_done, f"{statement} still ran after {seconds:.0f} s")
+        return f"the call ended after {seconds:.0f} s: {format_line(call.exception(), 200)}"
+
+
+add_case("clock_step_with_paused_agent", "`acquire_token` times out although the clock steps back an hour while the agent is paused.",
+         run_clock_step, "paused", build_acquire_sql("item", 1, 20))
+add_case("clock_step_with_paused_agent_control", "It times out while the agent runs.", run_clock_step, "running", build_acquire_sql("item", 1, 20))
+
+
+def run_deferred_trigger_after_resolution(constraint_name):
+    schema = ITEM_SCHEMA + OTHER_SCHEMA + """
+        CREATE FUNCTION clear_other_items() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM public.other_item; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER clear_other_items AFTER UPDATE ON item INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.value = 'loser')
+            EXECUTE FUNCTION clear_other_items();"""
+    with SmallCluster(TWO_OFFICES, schema, ["item", "other_item"], build_seed_sql(1)) as cluster:
+        stop_agents(cluster, HUB_A)
+        update_items(cluster, HUB_A, "loser", [1])
+        update_items(cluster, HEAD, "winner", [1])
+        cluster.run_sql(HEAD, "INSERT INTO other_item VALUES (1, 'row of the winner')")
+        start_agents(cluster, HUB_A)
+        require_condition(lambda: cluster.get_value(HEAD, "SELECT count(*) FROM rowship.conflict"), "the conflict at head")
+        cluster.try_sql(HEAD, "BEGIN; SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict; "
+                              f"SET CONSTRAINTS {constraint_name} IMMEDIATE; COMMIT")
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT (SELECT count(*) FROM other_item) + count(*) FROM rowship.conflict c WHERE c::text LIKE '%row of the winner%'", [(1,)])
+        return "the row of the winner is kept"
+
+
+add_case("named_deferred_trigger_unlogged", "A row that a kept loser's deferred trigger deletes is logged, also if that is fired by name.",
+         run_deferred_trigger_after_resolution, "clear_other_items")
+add_case("named_deferred_trigger_unlogged_control", "It is logged after SET CONSTRAINTS ALL.", run_deferred_trigger_after_resolution, "ALL")
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases(sys.argv[1:]))
