@@ -238,6 +238,11 @@ record FakeHistoryStore(FakeDatabase database, Membership membership, Fault faul
   }
 
   @Override
+  public void recordLostMarker() {
+    // This simulation has no token fence.
+  }
+
+  @Override
   public void insertMarker(Marker marker, long arrivalIndex) {
     database.commitAsynchronously(disk -> disk.markers.add(marker));
   }

@@ -112,6 +112,19 @@ class RebootedTokensIT {
     assertWaitsForDepot(3);
   }
 
+  @Test
+  void rolledBackDiskWaitsForTheDepotIfTheHeadOfficeHasALostMarker() throws Exception {
+    Path disk = copyHubDiskWhileIsolated();
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.healLink("hub-1");
+    cluster.start("hub-1", ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    cluster.cutLink("hub-1");
+    incrementOnlyAtDepot();
+    rollBackHub(disk);
+    assertWaitsForDepot(2);
+  }
+
   private void incrementOnlyAtDepot() throws SQLException, IOException {
     hub.execute(INCREMENT);
     String query = "SELECT value FROM rate";

@@ -114,6 +114,9 @@ public interface HistoryStore {
 
   void insertMarker(Marker marker, long arrivalIndex) throws SQLException;
 
+  /** Records a sign of a restore, because another office has a marker that this office has lost. */
+  void recordLostMarker() throws SQLException;
+
   /**
    * Inserts a request for the negated {@code creatorId}, and stages the heads and the unapplied
    * changes among {@code ids}. With {@code includesReplaced}, it stages all that the log has.

@@ -136,6 +136,9 @@ final class MarkerRegistry {
               .callInTransaction(
                   store -> {
                     result.stageRows(store);
+                    if (unknown.stream().anyMatch(marker -> marker.getCreatorId() == context.office().getOfficeId())) {
+                      store.recordLostMarker();
+                    }
                     return insertMarkers(store, markers);
                   });
       linksByPeerId.forEach(

@@ -1,5 +1,6 @@
 package org.rowship.coordination.recovery;
 
+import org.rowship.storage.catalog.TokenResumption;
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -329,6 +330,13 @@ public record PostgresHistoryStore(Connection connection) implements HistoryStor
             connection,
             "SELECT marker_id FROM rowship.history_marker WHERE marker_id = ANY (?)",
             (Object) Longs.toArray(markerIds)));
+  }
+
+  @Override
+  public void recordLostMarker() throws SQLException {
+    if (!TokenResumption.areTokensUsable(connection)) {
+      TokenResumption.recordRestore(connection);
+    }
   }
 
   @Override
