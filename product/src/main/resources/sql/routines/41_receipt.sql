@@ -26,6 +26,14 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.is_head_office() RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0);
 
+-- A head office can have been replaced while its database was down, and a retired one never updates rowship.office.
+-- A halt deletes the row of rowship.token_resumption.
+CREATE OR REPLACE FUNCTION rowship.is_confirmed_head_office() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN rowship.is_head_office() AND NOT rowship.is_retired() AND EXISTS (
+    SELECT FROM rowship.token_resumption r WHERE r.origin = rowship.get_origin() AND (r.pending_ids = '{}' OR r.is_head_confirmed));
+END $$;
+
 -- Returns null if the receipt was unconfirmed when the database restarted, since a restore may have lost its transactions.
 CREATE OR REPLACE FUNCTION rowship.has_reached(destination text, receipt text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -41,7 +49,7 @@ BEGIN
       WHERE c.origin = numbers[1]::bigint AND c.destination = has_reached.destination AND c.last_number >= numbers[2]
         AND c.crash_epoch = coalesce(numbers[3], 0))
     OR CASE WHEN numbers[1] = rowship.get_origin() AND numbers[3] = rowship.get_crash_epoch()
-      THEN rowship.is_head_office() AND pg_current_wal_flush_lsn() - '0/0' >= numbers[4] END;
+      THEN rowship.is_confirmed_head_office() AND pg_current_wal_flush_lsn() - '0/0' >= numbers[4] END;
 END $$;
 
 -- At the head office, flushes the WAL that open transactions have written, which no commit may do for many seconds.

@@ -122,6 +122,8 @@ class FenceIT {
     cluster.restoreDisk("hub-2", secondHubDisk);
     cluster.start("head", ProcessKind.BOTH);
     cluster.start("hub-2", ProcessKind.BOTH);
+    assertOldHeadOfficeWithholdsChangesAndReceipts();
+    cluster.runCommand("office", "vouch", "head", "--office", "head").assertSuccess();
     cluster.waitUntilValue("hub-2", "SELECT price FROM rate WHERE id = 3", 99);
     cluster.kill("head", ProcessKind.BOTH);
     cluster.execute("hub-2", "INSERT INTO item VALUES ('own')");
@@ -141,6 +143,15 @@ class FenceIT {
     network.waitUntilEqual(SURVIVORS);
     assertThat(cluster.queryStrings("depot-1", "TABLE item")).contains("own");
     assertThat(cluster.queryString("hub-2", "SELECT price FROM rate WHERE id = 3")).isEqualTo("1");
+  }
+
+  private static void assertOldHeadOfficeWithholdsChangesAndReceipts() throws Exception {
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.runCommand("status", "--office", "head").stdout())
+                .contains("it may have been replaced"));
+    assertThat(cluster.queryString("head", "SELECT rowship.wait_until_reached('head', '2 s')")).isEqualTo("f");
+    assertThat(cluster.queryLong("hub-2", "SELECT price FROM rate WHERE id = 3")).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.rowship.coordination.promotion;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -67,6 +68,9 @@ class RunningHeadPromotionIT {
     cluster.waitUntilValue("depot-1", "TABLE item", "late");
     cluster.waitUntilValue("head", "SELECT rowship.is_retired()", "t");
     network.assertWriteRefused("head", 2, "head is retired");
+    for (String destination : List.of("parent", "head")) {
+      assertThat(cluster.queryString("head", "SELECT rowship.wait_until_reached(?, '1 s')", destination)).isEqualTo("f");
+    }
     cluster.waitUntilValue(
         "depot-1", "SELECT DISTINCT losing_row ->> 'price' FROM rowship.conflict", 99);
     network.incrementPrice("hub-1", 1);

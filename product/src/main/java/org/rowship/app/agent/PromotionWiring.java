@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.coordination.promotion.HeadOfficeCheck;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -40,6 +41,9 @@ final class PromotionWiring {
         admin.register(
             PromotionStatus.CANCEL, unused -> service.cancelPromotion().toArray(String[]::new)));
     tasks.startPeriodic("head-office-check", OfficeContext.REFRESH_INTERVAL, service::checkSession);
+    if (engine.isHeadOffice()) {
+      tasks.startPeriodic("head-confirmation", HeadOfficeCheck.INTERVAL, service.getHeadCheck()::runOnce);
+    }
     if (!engine.getPromotions().listCommitted().isEmpty()) {
       tasks.start(
           "network-file",

@@ -31,6 +31,7 @@ public final class PromotionService {
   private final PromotionContext context;
   private final Replication replication;
   private final FenceService fences;
+  private final HeadOfficeCheck headCheck;
   private final int officeId;
   private FenceRounds rounds;
   private volatile @Nullable String rowDelay;
@@ -44,7 +45,12 @@ public final class PromotionService {
     replication = context.replication();
     officeId = replication.getOfficeId();
     fences = new FenceService(context);
+    headCheck = new HeadOfficeCheck(context);
     rounds = new FenceRounds(officeId, Set.of());
+  }
+
+  public HeadOfficeCheck getHeadCheck() {
+    return headCheck;
   }
 
   /** Takes at most a few call timeouts. */
@@ -228,7 +234,7 @@ public final class PromotionService {
               .formatted(formatNames(own.retiredIds())));
     }
     return delay == null
-        ? List.of()
+        ? headCheck.describeProblems()
         : List.of("its database has lost its promotion, and waits for " + delay);
   }
 

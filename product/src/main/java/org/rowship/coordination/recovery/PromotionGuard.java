@@ -1,5 +1,8 @@
 package org.rowship.coordination.recovery;
 
+import org.rowship.storage.catalog.TokenResumption;
+import com.google.common.collect.Maps;
+import java.util.Map;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -37,6 +40,9 @@ public final class PromotionGuard implements HistoryCheck {
   private final int initialHeadId;
   private final UnacceptedHistory unaccepted;
   private final Set<Integer> sessionPeerIds = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Integer> formatsByPeerId = new ConcurrentHashMap<>();
+  private final Set<Integer> readyPeerIds = ConcurrentHashMap.newKeySet();
+  private volatile boolean isShippingAllowed;
 
   /** No link may be open yet. {@code connection} is used only here. */
   public PromotionGuard(
@@ -47,6 +53,11 @@ public final class PromotionGuard implements HistoryCheck {
     this.pool = pool;
     initialPromotions = new Promotions(office.getPromotions().listCommitted());
     initialHeadId = office.getTopology().getHead().id();
+    isShippingAllowed =
+        !office.isHeadOffice()
+            || !office.hasRows()
+            || TokenResumption.isHeadConfirmed(connection)
+            || !Sql.queryBoolean(connection, "SELECT EXISTS (SELECT FROM rowship.replicated_table WHERE token AND relation::text NOT LIKE 'rowship.%')");
     Promotions checked = readCheckedPromotions(connection);
     unaccepted =
         office.hasRows()
@@ -100,6 +111,23 @@ public final class PromotionGuard implements HistoryCheck {
       haltOffice(peerId, hello);
     }
     next.checkHello(peerId, hello, mark);
+    formatsByPeerId.put(peerId, hello.formatVersion());
+  }
+
+  /** A head office that may have been replaced ships nothing, because it can have unshipped grants. */
+  @Override
+  public boolean mayShip(int peerId) {
+    readyPeerIds.add(peerId);
+    return isShippingAllowed && next.mayShip(peerId);
+  }
+
+  public void allowShipping() {
+    isShippingAllowed = true;
+  }
+
+  /** Returns the format of each peer whose link is ready to ship. */
+  public Map<Integer, Integer> getReadyPeerFormats() {
+    return Map.copyOf(Maps.filterKeys(formatsByPeerId, readyPeerIds::contains));
   }
 
   private void haltOffice(int peerId, Message.Hello hello) throws SQLException {
@@ -143,6 +171,7 @@ public final class PromotionGuard implements HistoryCheck {
   @Override
   public void recordClosedLink(int peerId) {
     sessionPeerIds.remove(peerId);
+    readyPeerIds.remove(peerId);
     next.recordClosedLink(peerId);
   }
 

@@ -1,5 +1,7 @@
 package org.rowship.replication.progress;
 
+import static com.google.common.base.Preconditions.checkState;
+import org.rowship.storage.catalog.TokenResumption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -46,6 +48,7 @@ public final class Receipts {
   private final Deque<Receipt> pendingAtParent = new ArrayDeque<>();
   private final Deque<Receipt> pendingAtHeadOffice = new ArrayDeque<>();
   private long lastNumber;
+  private volatile boolean isHeadConfirmed;
 
   /** It is read once, because a crash ends the session that owns this object. */
   private long crashEpoch;
@@ -66,7 +69,10 @@ public final class Receipts {
     this.peerApplied = peerApplied;
     rpc.register(
         GET_FLUSHED,
-        (senderId, request) -> new Flushed(flusher.getFlushedApplied().filterOffice(senderId)));
+        (senderId, request) -> {
+          checkState(isHeadConfirmed, "this office is not known to be the head office");
+          return new Flushed(flusher.getFlushedApplied().filterOffice(senderId));
+        });
   }
 
   /** Runs one pass, without waiting. */
@@ -98,6 +104,10 @@ public final class Receipts {
       capture = replication.captureCommitted();
     }
     int headOfficeId = replication.getTopology().getHead().id();
+    isHeadConfirmed = officeId == headOfficeId && TokenResumption.isHeadConfirmed(connection);
+    if (officeId == headOfficeId && !isHeadConfirmed) {
+      return;
+    }
     int uplinkId = replication.getRoute().getUplinkId();
     VersionVector atParent =
         officeId == headOfficeId

@@ -31,6 +31,11 @@ public interface HistoryCheck {
     return null;
   }
 
+  /** Returns whether a link whose markers are exchanged may ship now. It is called repeatedly. */
+  default boolean mayShip(int peerId) {
+    return true;
+  }
+
   /** Throws {@link LinkException} if another link's hello has outdated this link's. */
   void checkOpenLink(int peerId);
 

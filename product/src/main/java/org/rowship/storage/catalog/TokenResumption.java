@@ -17,6 +17,16 @@ public final class TokenResumption {
     return Sql.queryBoolean(connection, "SELECT rowship.are_tokens_resumed()");
   }
 
+  /** Returns whether this is the head office, and has not been replaced before its database started. */
+  public static boolean isHeadConfirmed(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT rowship.is_confirmed_head_office()");
+  }
+
+  /** Has no effect until the suspension has stored its pending offices. */
+  public static void confirmHead(Connection connection) throws SQLException {
+    Sql.update(connection, "UPDATE rowship.token_resumption SET is_head_confirmed = true WHERE origin = rowship.get_origin()");
+  }
+
   /** Suspends all tokens, also those that the current incarnation has used or received. */
   public static void suspendTokens(Connection connection) throws SQLException {
     Sql.execute(
