@@ -1,5 +1,11 @@
 package org.rowship.coordination.token;
 
+import org.rowship.testing.Waits;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.config.Json;
+import org.rowship.core.token.LinkRecord;
+import java.nio.file.Files;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.coordination.token.TokenClient.formatKeys;
 
@@ -123,6 +129,55 @@ class RebootedTokensIT {
     incrementOnlyAtDepot();
     rollBackHub(disk);
     assertWaitsForDepot(2);
+  }
+
+  @Test
+  void restoredDatabaseDoesNotWaitForADepotThatWentOfflineBeforeTheBackup() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    waitUntilOnlyTheUplinkIsRecorded();
+    Path disk = copyHubDiskWhileIsolated();
+    restoreHubDatabase(disk);
+    head.acquire("rate", formatKeys(1));
+    head.execute(INCREMENT);
+    assertThat(cluster.queryString("hub-1", "SELECT rowship.are_tokens_resumed()")).isEqualTo("f");
+  }
+
+  @Test
+  void restoredDatabaseWaitsForADepotThatHasALostEdit() throws Exception {
+    Path disk = copyHubDiskWhileIsolated();
+    incrementOnlyAtDepot();
+    Waits.waitUntilAsserted(() -> assertThat(readOpenIds()).doesNotContain(3));
+    restoreHubDatabase(disk);
+    assertWaitsForDepot(2);
+  }
+
+  @Test
+  void rebootedHeadOfficeDoesNotWaitForTheDepotOfAFencedHub() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.kill("hub-1", ProcessKind.BOTH);
+    cluster.start("hub-1", ProcessKind.BOTH);
+    hub.acquire("rate", formatKeys(1));
+    cluster.kill("head", ProcessKind.BOTH);
+    cluster.start("head", ProcessKind.BOTH);
+    cluster.waitUntilValue("head", "SELECT rowship.are_tokens_resumed()", "t");
+    head.execute("INSERT INTO rate VALUES (2, 0); DELETE FROM rate WHERE id = 2");
+  }
+
+  private static void waitUntilOnlyTheUplinkIsRecorded() {
+    Waits.waitUntilAsserted(() -> assertThat(readOpenIds()).containsExactly(HEAD_ID));
+  }
+
+  private static Set<Integer> readOpenIds() throws IOException {
+    return Json.decode(Files.readAllBytes(getHubDirectory().resolve(OfficeDirectory.LINKS_FILE)), LinkRecord.class).openIds();
+  }
+
+  /** The agent's files stay. */
+  private static void restoreHubDatabase(Path disk) throws IOException {
+    cluster.kill("hub-1", ProcessKind.BOTH);
+    Path data = cluster.getOffice("hub-1").getServer().dataDirectory();
+    Commands.runCommand("rm", "-rf", data.toString());
+    Commands.runCommand("cp", "-rT", disk.resolve(getHubDirectory().relativize(data)).toString(), data.toString());
+    startHub();
   }
 
   private void incrementOnlyAtDepot() throws SQLException, IOException {

@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.coordination.token.LinkRecordFile;
 import org.rowship.coordination.membership.DefaultFallbacks;
 import org.rowship.coordination.membership.ParentFinder;
 import org.rowship.coordination.token.StalledWaits;
@@ -64,6 +65,7 @@ final class TokenWiring {
             applier,
             gate,
             continuity,
+ new LinkRecordFile(office.directory.getPath(), engine, engine.historyGuard::countOwnMarkers),
             parentFinder::isRetired),
         admin);
   }

@@ -1,5 +1,6 @@
 package org.rowship.coordination.recovery;
 
+import org.rowship.core.shipping.MarkerCounts;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -93,6 +94,10 @@ public final class HistoryGuard implements HistoryCheck {
   public List<History.Sample> findSamples(int channel, VersionVector candidates)
       throws SQLException {
     return samples.findLoggedSamples(channel, candidates);
+  }
+
+  public MarkerCounts countOwnMarkers() throws SQLException {
+    return markers.countOwnMarkers();
   }
 
   /** Must be called several times a second, to notice each use of a fallback. */

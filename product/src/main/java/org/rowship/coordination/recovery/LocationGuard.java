@@ -1,5 +1,6 @@
 package org.rowship.coordination.recovery;
 
+import org.rowship.core.token.LinkRecord;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -81,6 +82,10 @@ public final class LocationGuard {
       new MembershipFiles(directory.getPath())
           .recordRestore(current.hasCopiedDirectory(recorded.get()));
       TokenResumption.recordRestore(connection);
+    }
+    if (recorded.isEmpty() || current.hasCopiedDirectory(recorded.get())) {
+      // After any other start, the directory can be as old as the database.
+      new StateFile<>(directory.getPath().resolve(OfficeDirectory.LINKS_FILE), LinkRecord.class).delete();
     }
   }
 

@@ -1,5 +1,6 @@
 package org.rowship.coordination.recovery;
 
+import org.rowship.core.shipping.MarkerCounts;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,8 @@ final class MarkerRegistry {
   /** By the creator's ID. It is null until it is read. */
   private @Nullable Map<Integer, MarkerDigest> digests;
 
+  private long createdCount;
+
   /** The changes of the markers that are being learned. {@link #appendLock} guards it. */
   private VersionVector learnedChanges = VersionVector.EMPTY;
 
@@ -48,13 +51,22 @@ final class MarkerRegistry {
 
   /** Returns the digests for the hello of a new link. */
   synchronized Map<Integer, MarkerDigest> addLink(int peerId) throws SQLException {
+    MarkerLink link = new MarkerLink(this, context, peerId, new TreeMap<>(loadDigests()));
+    linksByPeerId.put(peerId, link);
+    return link.getOwnDigests();
+  }
+
+  private Map<Integer, MarkerDigest> loadDigests() throws SQLException {
     if (digests == null) {
       digests = context.stores().call(HistoryStore::readMarkerDigests);
       digests.putIfAbsent(context.office().getOfficeId(), MarkerDigest.EMPTY);
     }
-    MarkerLink link = new MarkerLink(this, context, peerId, new TreeMap<>(digests));
-    linksByPeerId.put(peerId, link);
-    return link.getOwnDigests();
+    return digests;
+  }
+
+  synchronized MarkerCounts countOwnMarkers() throws SQLException {
+    long count = loadDigests().getOrDefault(context.office().getOfficeId(), MarkerDigest.EMPTY).count();
+    return new MarkerCounts(count, count - createdCount);
   }
 
   MarkerLink getLink(int peerId) {
@@ -98,6 +110,7 @@ final class MarkerRegistry {
                   store.addOwnChanges(OwnHistory.MARKED, ownChanges);
                   return insertMarkers(store, List.of(marker));
                 });
+    createdCount++;
     linksByPeerId.values().forEach(link -> link.queueOwnMarker(marker));
   }
 
@@ -141,6 +154,7 @@ final class MarkerRegistry {
                     }
                     return insertMarkers(store, markers);
                   });
+      createdCount += result.created().size();
       linksByPeerId.forEach(
           (id, link) -> (id == peerId ? result.created() : markers).forEach(link::queueMarker));
       return true;

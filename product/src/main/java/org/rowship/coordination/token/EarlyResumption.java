@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Resumes the tokens of a rebooted office behind a {@link TokenFence}, while offices that can have
  * its earlier changes are offline, and removes the fence afterwards. An office with any sign of a
- * restore waits for them, because their changes would conflict with its edits.
+ * restore waits for them, because their changes would conflict with its edits, unless its {@link LinkRecordFile} shows that they have none.
  */
 final class EarlyResumption {
   static final Duration INTERVAL = Duration.ofMillis(250);
@@ -53,10 +53,12 @@ final class EarlyResumption {
       context.pool().run(TokenResumption::recordCurrentDisk);
       isDiskMarked = true;
     }
-    if (TokenService.hasProtectedTables(context.getCatalog())
-        && !replication.isHeadOffice()
-        && replication.hasRows()
-        && replication.isUplinkConnected()) {
+    if (!TokenService.hasProtectedTables(context.getCatalog()) || replication.isHeadOffice() || !replication.hasRows()) {
+      return;
+    } else if (state.hasOwnChanges()) {
+      context.linkRecord().updateRecord();
+    }
+    if (replication.isUplinkConnected()) {
       connectedRunCount = Math.min(connectedRunCount + 1, DELAY_RUN_COUNT);
       updateFence(state);
       resumeIfFenced(state);
@@ -87,7 +89,7 @@ final class EarlyResumption {
         state == ResumptionState.SUSPENDED
             && answer == null
             && connectedRunCount == DELAY_RUN_COUNT
-            && context.pool().call(EarlyResumption::mayResumeEarly);
+            && context.pool().call(this::mayResumeEarly);
     if (!FenceRequest.isDue(state, stored, current, mayResumeEarly)) {
       return;
     }
@@ -105,8 +107,8 @@ final class EarlyResumption {
   }
 
   /** An earlier release could not apply the fence. */
-  private static boolean mayResumeEarly(Connection connection) throws SQLException {
-    return TokenResumption.wasDiskCurrent(connection)
+  private boolean mayResumeEarly(Connection connection) throws SQLException {
+    return (TokenResumption.wasDiskCurrent(connection) || hasShippedChanges())
         && FallbackTable.readOutdatedOffices(connection).isEmpty();
   }
 
@@ -114,10 +116,16 @@ final class EarlyResumption {
   private void resumeIfFenced(ResumptionState state) throws SQLException {
     if (state == ResumptionState.SUSPENDED
         && answer != null
-        && !hasLostChanges()
         && new AssumedAuthority(replication.getOfficeId(), replication.getTopology())
             .isCurrent(answer, replication.getAppliedVersionVector())) {
-      context.pool().run(TokenResumption::resumeBehindFence);
+      boolean ignoresRestore = hasShippedChanges();
+      if (ignoresRestore || !hasLostChanges()) {
+        context.pool().run(connection -> TokenResumption.resumeBehindFence(connection, ignoresRestore));
+      }
     }
+  }
+
+  private boolean hasShippedChanges() throws SQLException {
+    return context.linkRecord().provesOwnChanges(suspension.getOwnChangeReport());
   }
 }

@@ -46,7 +46,7 @@ public record PostgresResumptionStore(Connection connection, long origin)
 
   @Override
   public void writeFenced() throws SQLException {
-    TokenResumption.resumeBehindFence(connection);
+    TokenResumption.resumeBehindFence(connection, /* ignoresRestore= */ false);
   }
 
   @Override

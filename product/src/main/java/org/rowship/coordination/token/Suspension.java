@@ -75,12 +75,15 @@ public final class Suspension {
   /** The version vector is read last, so that it includes all that a resumption has recovered. */
   public RecoveryReport createReport() {
     LinkPeers links = office.getLinkPeers();
+    ResumptionState current = state;
     return new RecoveryReport(
         sessionId,
-        state == ResumptionState.CAUGHT_UP,
+        current == ResumptionState.CAUGHT_UP,
         settledMoves.getInitialIds(),
         office.getSeenVersionVector(),
-        links);
+        links,
+        // A fence's answer has the head office's changes. A promoted office can still be fenced.
+        current.hasOwnChanges() || (current == ResumptionState.FENCED && !office.isHeadOffice()));
   }
 
   /** Resumes the tokens once no office is pending, and notices {@code office vouch}. */

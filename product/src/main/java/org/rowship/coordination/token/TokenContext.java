@@ -34,6 +34,7 @@ public record TokenContext(
     Applier applier,
     TokenGate gate,
     ContinuityProof continuity,
+    LinkRecordFile linkRecord,
     BooleanSupplier isRetired) {
   /** Opens a connection that closes with the session. */
   Connection openConnection() throws SQLException {

@@ -8,5 +8,6 @@ import org.rowship.core.version.VersionVector;
  *
  * @param changes the changes of the suspended office that any office has reported
  * @param unansweredIds the offices without a report that can have further changes of it
+ * @param caughtUpIds the offices that have answered, and have all that they ever received
  */
-public record OwnChangeReport(VersionVector changes, Set<Integer> unansweredIds) {}
+public record OwnChangeReport(VersionVector changes, Set<Integer> unansweredIds, Set<Integer> caughtUpIds) {}

@@ -1,5 +1,7 @@
 package org.rowship.core.token;
 
+import com.google.common.collect.Maps;
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,11 +33,12 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
       int officeId, Map<Integer, RecoveryReport> reports, VersionVector applied) {
     AssumedAuthority authority = new AssumedAuthority(officeId, topology);
     List<Integer> pendingIds = new ArrayList<>();
+    Set<Integer> awaitedIds = findAwaitedIds(officeId, reports);
     boolean isCaughtUp = true;
     for (int id : findRequiredIds(officeId, reports)) {
       RecoveryReport report = reports.get(id);
       isCaughtUp &= report != null && applied.containsAll(report.versionVector());
-      if (report == null || !authority.isCurrent(report.versionVector(), applied)) {
+      if (awaitedIds.contains(id) && (report == null || !authority.isCurrent(report.versionVector(), applied))) {
         pendingIds.add(id);
       }
     }
@@ -50,7 +53,20 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
    * can grow with {@code reports}, which must include the one of {@code officeId}.
    */
   public Set<Integer> findRequiredIds(int officeId, Map<Integer, RecoveryReport> reports) {
-    return searchOffices(officeId, List.of(officeId, topology.getHead().id()), reports);
+    return searchOffices(officeId, List.of(officeId, topology.getHead().id()), reports, RecoveryReport::isResumed);
+  }
+
+  /**
+   * Returns the required offices that the tokens wait for. The search for the head office's changes
+   * ends at an office that has those, even if it still waits for an offline neighbor itself.
+   */
+  private Set<Integer> findAwaitedIds(int officeId, Map<Integer, RecoveryReport> reports) {
+    int headId = topology.getHead().id();
+    Set<Integer> awaitedIds = searchOffices(officeId, List.of(headId), reports, RecoveryReport::hasHeadChanges);
+    if (officeId != headId) {
+      awaitedIds.addAll(searchOffices(officeId, List.of(officeId), reports, RecoveryReport::isResumed));
+    }
+    return awaitedIds;
   }
 
   /**
@@ -65,13 +81,13 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
         changes = changes.union(entry.getValue().versionVector().filterOffice(officeId));
       }
     }
-    Set<Integer> unansweredIds = searchOffices(officeId, List.of(officeId), reports);
+    Set<Integer> unansweredIds = searchOffices(officeId, List.of(officeId), reports, RecoveryReport::isResumed);
     unansweredIds.removeAll(reports.keySet());
-    return new OwnChangeReport(changes, unansweredIds);
+    return new OwnChangeReport(changes, unansweredIds, Set.copyOf(Maps.filterValues(reports, RecoveryReport::isResumed).keySet()));
   }
 
   private Set<Integer> searchOffices(
-      int officeId, List<Integer> startIds, Map<Integer, RecoveryReport> reports) {
+      int officeId, List<Integer> startIds, Map<Integer, RecoveryReport> reports, Predicate<RecoveryReport> endsSearch) {
     Set<Integer> visitedIds = new HashSet<>();
     Set<Integer> requiredIds = new TreeSet<>();
     Deque<Integer> queue = new ArrayDeque<>(startIds);
@@ -86,7 +102,7 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
         queue.addAll(findLinkedIds(id, Set.of()));
       } else {
         requiredIds.add(id);
-        if (report != null && !report.isResumed()) {
+        if (report != null && !endsSearch.test(report)) {
           queue.addAll(findLinkedIds(id, report.settledMoveIds()));
         }
       }

@@ -23,6 +23,9 @@ public final class OfficeDirectory {
   /** The attempts to replace the head office. It outlasts a new enrolment. */
   public static final String PROMOTIONS_FILE = "promotions.json";
 
+  /** Which links were open last, for a restore of the database alone. */
+  public static final String LINKS_FILE = "links.json";
+
   private final Path path;
   private final OfficeSettings settings;
   private final NetworkConfig network;

@@ -44,6 +44,16 @@ public final class StateFile<T> {
     return Optional.empty();
   }
 
+  public void delete() {
+    storedContent = null;
+    writtenValue = null;
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      LOG.warn("cannot delete {}: {}", file, e.toString());
+    }
+  }
+
   /**
    * Does nothing if the immutable {@code value} was the last to be read or successfully written.
    */

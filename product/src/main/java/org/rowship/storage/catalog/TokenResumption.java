@@ -37,16 +37,18 @@ public final class TokenResumption {
   /**
    * Makes the tokens usable, once the head office has stored a fence. That does not cover the
    * return of a table token, so its holder stays suspended.
+   *
+   * @param ignoresRestore whether the office is known to have all own changes that have left it
    */
-  public static void resumeBehindFence(Connection connection) throws SQLException {
+  public static void resumeBehindFence(Connection connection, boolean ignoresRestore) throws SQLException {
     Sql.update(
         connection,
         """
         UPDATE rowship.token_resumption SET is_fenced = true
-        WHERE origin = rowship.get_origin() AND EXISTS (TABLE rowship.current_disk) AND NOT EXISTS (TABLE rowship.halt)
+        WHERE origin = rowship.get_origin() AND (? OR EXISTS (TABLE rowship.current_disk)) AND NOT EXISTS (TABLE rowship.halt)
           AND NOT EXISTS (SELECT FROM rowship.tombstone_%d WHERE token_holder = rowship.get_office_id())
         """
-            .formatted(TokenSql.TABLE_TOKEN_ID));
+            .formatted(TokenSql.TABLE_TOKEN_ID), ignoresRestore);
   }
 
   public static boolean wasDiskCurrent(Connection connection) throws SQLException {

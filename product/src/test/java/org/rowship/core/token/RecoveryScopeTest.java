@@ -1,5 +1,6 @@
 package org.rowship.core.token;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -39,6 +40,17 @@ class RecoveryScopeTest {
         .containsExactly(1, 2, 3, 6);
     assertThat(scope.findRequiredIds(5, Map.of(5, SUSPENDED, 1, SUSPENDED)))
         .containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void offlineDepotBehindAFencedHubDelaysNoOtherOfficesTokens() {
+    RecoveryReport fenced = new RecoveryReport(1, false, Set.of(), VersionVector.EMPTY, null, true);
+    Map<Integer, RecoveryReport> reports = new HashMap<>(Map.of(1, SUSPENDED, 2, RESUMED, 3, fenced, 4, RESUMED));
+    assertThat(scope.getProgress(1, reports, VersionVector.EMPTY)).isEqualTo(new RecoveryProgress(List.of(), false));
+    reports.putAll(Map.of(1, fenced, 6, SUSPENDED));
+    assertThat(scope.getProgress(6, reports, VersionVector.EMPTY).pendingIds()).isEmpty();
+    reports.putAll(Map.of(1, SUSPENDED, 3, SUSPENDED));
+    assertThat(scope.getProgress(1, reports, VersionVector.EMPTY).pendingIds()).containsExactly(5);
   }
 
   @Test
