@@ -335,7 +335,7 @@ public final class MigrationService {
                 + " waits for the changes that preceded it; it runs when they have arrived, or after 5 connected minutes without one";
         pool.run(connection -> recordCause(connection, cause));
       }
-      if (missingCount != previousCount || getSources().noneMatch(PeerStatus::connected)) {
+      if (missingCount != previousCount || isIsolated()) {
         sinceProgress.reset().start();
         sinceProbe.reset().start();
       } else if (sinceProbe.elapsed().compareTo(PROBE_DELAY) > 0) {
@@ -345,6 +345,12 @@ public final class MigrationService {
       previousCount = missingCount;
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
+  }
+
+  /** A root has no uplink to wait for, and neither has an office whose uplink a promotion has fenced. */
+  private boolean isIsolated() {
+    return replication.getPeerStatuses().stream().noneMatch(PeerStatus::connected)
+        && replication.getPromotions().findFence(replication.getRoute().getUplinkId()) == null;
   }
 
   private VersionVector removeDestroyedChanges(VersionVector awaited) throws InterruptedException {

@@ -1,5 +1,7 @@
 package org.rowship.core.version;
 
+import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
 import java.util.Set;
 
 /**
@@ -12,6 +14,11 @@ public record ProbeAnswers(
     VersionVector captured, VersionVector claimed, Set<Integer> activeIds, Set<Integer> doneIds) {
   public boolean isComplete() {
     return doneIds.containsAll(activeIds);
+  }
+
+  /** Counts the offices that match {@code isExcluded} as retired. */
+  public ProbeAnswers withoutOffices(IntPredicate isExcluded) {
+    return new ProbeAnswers(captured, claimed, activeIds.stream().filter(id -> !isExcluded.test(id)).collect(Collectors.toSet()), doneIds);
   }
 
   public boolean hasAnsweredOrLeft(int officeId) {

@@ -1,5 +1,6 @@
 package org.rowship.operations.convergence;
 
+import java.util.function.IntPredicate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,19 +88,19 @@ public final class LossDetector {
 
   /**
    * Returns the earlier changes that any active office still has, and the counters that row
-   * recovery will add, or null if an office does not answer.
+   * recovery will add, or null if an office does not answer. A fenced office counts as retired, because the promotion can be waiting for the caller.
    */
   public static @Nullable VersionVector findSurvivingChanges(ProbeService probes)
       throws InterruptedException, AdminException {
     SurvivorSearch search = new SurvivorSearch();
-    return runSearch(probes, search) == null ? search.getSurvivingChanges() : null;
+    return runSearch(probes, search, probes::isFenced) == null ? search.getSurvivingChanges() : null;
   }
 
   /** Returns the answers to a probe that an office has not answered, or null if there is none. */
-  private static @Nullable ProbeAnswers runSearch(ProbeService probes, SurvivorSearch search)
+  private static @Nullable ProbeAnswers runSearch(ProbeService probes, SurvivorSearch search, IntPredicate isExcluded)
       throws InterruptedException, AdminException {
     while (search.needsProbe()) {
-      ProbeAnswers answers = runProbe(probes);
+      ProbeAnswers answers = runProbe(probes).withoutOffices(isExcluded);
       if (!search.recordProbe(answers)) {
         return answers;
       }
@@ -126,7 +127,7 @@ public final class LossDetector {
 
   /**
    * Ends the waits for bases that no reachable office has. The office that made a change had its
-   * base, so that office must answer unless it is retired.
+   * base, so that office must answer unless it is retired or fenced.
    */
   private void checkAwaitedBases(ProbeService probes) throws InterruptedException, AdminException {
     VersionVector logged = replication.getLoggedVersionVector();
@@ -134,7 +135,7 @@ public final class LossDetector {
     awaitedBases = baseGate.getAwaitedBases();
     if (awaitedBases.stream()
         .anyMatch(base -> previousBases.contains(base) && !logged.contains(base))) {
-      ProbeAnswers answers = runProbe(probes);
+      ProbeAnswers answers = runProbe(probes).withoutOffices(probes::isFenced);
       baseGate.recordSurvivingChanges(
           logged.filterOffices(answers::hasAnsweredOrLeft), answers.captured().union(logged));
     }
@@ -143,7 +144,7 @@ public final class LossDetector {
   private boolean tryReport(UnreportedConflicts conflicts, ProbeService probes)
       throws SQLException, InterruptedException, AdminException {
     SurvivorSearch search = new SurvivorSearch();
-    ProbeAnswers incompleteAnswers = runSearch(probes, search);
+    ProbeAnswers incompleteAnswers = runSearch(probes, search, officeId -> false);
     if (incompleteAnswers != null) {
       int loserCount = conflicts.reportLosers(incompleteAnswers::isLost);
       if (loserCount > 0) {

@@ -151,6 +151,11 @@ public final class ProbeService {
     return result;
   }
 
+  /** Returns whether a pending promotion has declared {@code officeId} destroyed. */
+  boolean isFenced(int officeId) {
+    return replication.getPromotions().findFence(officeId) != null;
+  }
+
   Probe.Result runProbe(Probe probe) throws InterruptedException, AdminException {
     Visit visit = new Visit(probe);
     // Both steps run in each iteration, so that the neighbors work while this office does.
