@@ -1,15 +1,18 @@
 package org.rowship.coordination.promotion;
 
-import org.rowship.testing.Waits;
+import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.proxy.LinkConditions.Direction;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
-/** The old head office's last changes follow a backlog that was destroyed with it and with a hub. */
+/**
+ * The old head office's last changes follow a backlog that was destroyed with it and with a hub.
+ */
 class DestroyedBacklogIT {
   private final TestCluster cluster =
       new TestCluster(
@@ -31,6 +34,9 @@ class DestroyedBacklogIT {
   @Test
   void promotionWaitsForNeitherAReplicaTriggerNorAMigration() throws Exception {
     cluster.start();
+    cluster.waitUntilValue("hub-1", "SELECT count(DISTINCT office_id) FROM rowship.office_fallback", 2);
+    cluster.waitUntilConverged();
+    long firstCopyCount = countUnloggedChanges();
     cluster.getCluster().cutLink("hub-1", "hub-2", Direction.BOTH);
     cluster.getCluster().slowLink("hub-1", "head", 0, 0.5);
     // The link needs over 4 minutes for these 16 MB.
@@ -42,17 +48,25 @@ class DestroyedBacklogIT {
     }
     cluster.waitUntilValue("head", "SELECT count(*) FROM item", 32000);
     cluster.execute("head", "UPDATE item SET image = 'edited' WHERE id = 32000");
-    cluster.applyMigration("ALTER TABLE note ADD CHECK (size >= 0)", "--allow-constraints").assertSuccess();
+    cluster
+        .applyMigration("ALTER TABLE note ADD CHECK (size >= 0)", "--allow-constraints")
+        .assertSuccess();
     cluster.execute("head", "INSERT INTO note VALUES (1, 1)");
     cluster.waitUntilValue("hub-1", "SELECT count(*) FROM rowship.migration", 1);
-    String countHeadChanges = "SELECT max(row_total) FROM rowship.segment WHERE lane = 1";
-    Waits.waitUntilAsserted(() -> assertThat(cluster.queryLong("hub-1", countHeadChanges)).isEqualTo(cluster.queryLong("head", countHeadChanges)));
+    Waits.waitUntilAsserted(() -> assertThat(countUnloggedChanges()).isEqualTo(firstCopyCount));
     cluster.kill("hub-2", ProcessKind.BOTH);
     cluster.kill("head", ProcessKind.BOTH);
 
     new PromotionNetwork(cluster).promote("hub-1", "--without", "hub-2").assertSuccess();
 
-    assertThat(cluster.queryString("hub-1", "SELECT image FROM item WHERE id = 32000")).isEqualTo("edited");
+    assertThat(cluster.queryString("hub-1", "SELECT image FROM item WHERE id = 32000"))
+        .isEqualTo("edited");
     cluster.waitUntilValue("hub-1", "SELECT count(applied_at) FROM rowship.migration", 1);
+  }
+
+  /** Returns how many of the head office's logged changes are not in the log of hub-1. */
+  private long countUnloggedChanges() throws SQLException {
+    String query = "SELECT coalesce(max(row_total), 0) FROM rowship.segment WHERE lane = 1";
+    return cluster.queryLong("head", query) - cluster.queryLong("hub-1", query);
   }
 }

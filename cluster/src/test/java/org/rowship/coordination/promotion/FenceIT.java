@@ -150,7 +150,8 @@ class FenceIT {
         () ->
             assertThat(cluster.runCommand("status", "--office", "head").stdout())
                 .contains("it may have been replaced"));
-    assertThat(cluster.queryString("head", "SELECT rowship.wait_until_reached('head', '2 s')")).isEqualTo("f");
+    assertThat(cluster.queryString("head", "SELECT rowship.wait_until_reached('head', '2 s')"))
+        .isEqualTo("f");
     assertThat(cluster.queryLong("hub-2", "SELECT price FROM rate WHERE id = 3")).isZero();
   }
 

@@ -1,11 +1,11 @@
 package org.rowship.coordination.promotion;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -69,7 +69,10 @@ class RunningHeadPromotionIT {
     cluster.waitUntilValue("head", "SELECT rowship.is_retired()", "t");
     network.assertWriteRefused("head", 2, "head is retired");
     for (String destination : List.of("parent", "head")) {
-      assertThat(cluster.queryString("head", "SELECT rowship.wait_until_reached(?, '1 s')", destination)).isEqualTo("f");
+      assertThat(
+              cluster.queryString(
+                  "head", "SELECT rowship.wait_until_reached(?, '1 s')", destination))
+          .isEqualTo("f");
     }
     cluster.waitUntilValue(
         "depot-1", "SELECT DISTINCT losing_row ->> 'price' FROM rowship.conflict", 99);

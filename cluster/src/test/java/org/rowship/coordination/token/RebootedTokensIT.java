@@ -1,29 +1,29 @@
 package org.rowship.coordination.token;
 
-import org.rowship.testing.Waits;
-import org.rowship.platform.config.OfficeDirectory;
-import org.rowship.platform.config.Json;
-import org.rowship.core.token.LinkRecord;
-import java.nio.file.Files;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.coordination.token.TokenClient.formatKeys;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
+import org.rowship.core.token.LinkRecord;
 import org.rowship.core.token.Transfer;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** The tokens of a hub that starts while its depot is offline. */
 class RebootedTokensIT {
@@ -168,7 +168,10 @@ class RebootedTokensIT {
   }
 
   private static Set<Integer> readOpenIds() throws IOException {
-    return Json.decode(Files.readAllBytes(getHubDirectory().resolve(OfficeDirectory.LINKS_FILE)), LinkRecord.class).openIds();
+    return Json.decode(
+            Files.readAllBytes(getHubDirectory().resolve(OfficeDirectory.LINKS_FILE)),
+            LinkRecord.class)
+        .openIds();
   }
 
   /** The agent's files stay. */
@@ -176,7 +179,8 @@ class RebootedTokensIT {
     cluster.kill("hub-1", ProcessKind.BOTH);
     Path data = cluster.getOffice("hub-1").getServer().dataDirectory();
     Commands.runCommand("rm", "-rf", data.toString());
-    Commands.runCommand("cp", "-rT", disk.resolve(getHubDirectory().relativize(data)).toString(), data.toString());
+    Commands.runCommand(
+        "cp", "-rT", disk.resolve(getHubDirectory().relativize(data)).toString(), data.toString());
     startHub();
   }
 

@@ -1,9 +1,9 @@
 package org.rowship.app.agent;
 
-import org.rowship.coordination.promotion.HeadOfficeCheck;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.rowship.coordination.promotion.HeadOfficeCheck;
 import org.rowship.coordination.promotion.PromotionContext;
 import org.rowship.coordination.promotion.PromotionService;
 import org.rowship.coordination.promotion.PromotionStatus;
@@ -42,7 +42,8 @@ final class PromotionWiring {
             PromotionStatus.CANCEL, unused -> service.cancelPromotion().toArray(String[]::new)));
     tasks.startPeriodic("head-office-check", OfficeContext.REFRESH_INTERVAL, service::checkSession);
     if (engine.isHeadOffice()) {
-      tasks.startPeriodic("head-confirmation", HeadOfficeCheck.INTERVAL, service.getHeadCheck()::runOnce);
+      tasks.startPeriodic(
+          "head-confirmation", HeadOfficeCheck.INTERVAL, service.getHeadCheck()::runOnce);
     }
     if (!engine.getPromotions().listCommitted().isEmpty()) {
       tasks.start(

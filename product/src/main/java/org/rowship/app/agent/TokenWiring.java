@@ -1,8 +1,8 @@
 package org.rowship.app.agent;
 
-import org.rowship.coordination.token.LinkRecordFile;
 import org.rowship.coordination.membership.DefaultFallbacks;
 import org.rowship.coordination.membership.ParentFinder;
+import org.rowship.coordination.token.LinkRecordFile;
 import org.rowship.coordination.token.StalledWaits;
 import org.rowship.coordination.token.TokenContext;
 import org.rowship.coordination.token.TokenGate;
@@ -65,7 +65,8 @@ final class TokenWiring {
             applier,
             gate,
             continuity,
- new LinkRecordFile(office.directory.getPath(), engine, engine.historyGuard::countOwnMarkers),
+            new LinkRecordFile(
+                office.directory.getPath(), engine, engine.historyGuard::countOwnMarkers),
             parentFinder::isRetired),
         admin);
   }

@@ -347,7 +347,10 @@ public final class MigrationService {
     }
   }
 
-  /** A root has no uplink to wait for, and neither has an office whose uplink a promotion has fenced. */
+  /**
+   * A root has no uplink to wait for, and neither has an office whose uplink a promotion has
+   * fenced.
+   */
   private boolean isIsolated() {
     return replication.getPeerStatuses().stream().noneMatch(PeerStatus::connected)
         && replication.getPromotions().findFence(replication.getRoute().getUplinkId()) == null;

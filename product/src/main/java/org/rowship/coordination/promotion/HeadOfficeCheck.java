@@ -13,8 +13,8 @@ import org.rowship.platform.routing.Endpoint;
 import org.rowship.storage.catalog.TokenResumption;
 
 /**
- * Collects the answers for a {@link HeadConfirmation}. Until it succeeds, the head office confirms no
- * receipt, and ships none of the grants that a successor may have repeated.
+ * Collects the answers for a {@link HeadConfirmation}. Until it succeeds, the head office confirms
+ * no receipt, and ships none of the grants that a successor may have repeated.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed request is repeated.
 public final class HeadOfficeCheck {
@@ -92,6 +92,9 @@ public final class HeadOfficeCheck {
         ? List.of()
         : List.of(
             "only restored offices have connected since its database started, so it may have been replaced; it withholds receipts, and with protected tables all changes, until %s connects or you run 'rowship office vouch'"
-                .formatted(awaitedIds.stream().map(topology::getName).collect(Collectors.joining(" or "))));
+                .formatted(
+                    awaitedIds.stream()
+                        .map(topology::getName)
+                        .collect(Collectors.joining(" or "))));
   }
 }

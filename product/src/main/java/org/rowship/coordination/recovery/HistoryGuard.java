@@ -1,6 +1,5 @@
 package org.rowship.coordination.recovery;
 
-import org.rowship.core.shipping.MarkerCounts;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.function.Supplier;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.History;
+import org.rowship.core.shipping.MarkerCounts;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;

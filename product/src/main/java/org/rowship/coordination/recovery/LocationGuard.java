@@ -1,6 +1,5 @@
 package org.rowship.coordination.recovery;
 
-import org.rowship.core.token.LinkRecord;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,6 +8,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import org.rowship.coordination.membership.MembershipFiles;
+import org.rowship.core.token.LinkRecord;
 import org.rowship.core.topology.AgentLocation;
 import org.rowship.core.topology.PrimaryHistory;
 import org.rowship.platform.config.Json;
@@ -85,7 +85,8 @@ public final class LocationGuard {
     }
     if (recorded.isEmpty() || current.hasCopiedDirectory(recorded.get())) {
       // After any other start, the directory can be as old as the database.
-      new StateFile<>(directory.getPath().resolve(OfficeDirectory.LINKS_FILE), LinkRecord.class).delete();
+      new StateFile<>(directory.getPath().resolve(OfficeDirectory.LINKS_FILE), LinkRecord.class)
+          .delete();
     }
   }
 

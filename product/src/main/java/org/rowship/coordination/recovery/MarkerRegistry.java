@@ -1,6 +1,5 @@
 package org.rowship.coordination.recovery;
 
-import org.rowship.core.shipping.MarkerCounts;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.shipping.Marker;
+import org.rowship.core.shipping.MarkerCounts;
 import org.rowship.core.shipping.MarkerDigest;
 import org.rowship.core.version.VersionVector;
 
@@ -65,7 +65,8 @@ final class MarkerRegistry {
   }
 
   synchronized MarkerCounts countOwnMarkers() throws SQLException {
-    long count = loadDigests().getOrDefault(context.office().getOfficeId(), MarkerDigest.EMPTY).count();
+    long count =
+        loadDigests().getOrDefault(context.office().getOfficeId(), MarkerDigest.EMPTY).count();
     return new MarkerCounts(count, count - createdCount);
   }
 
@@ -149,7 +150,9 @@ final class MarkerRegistry {
               .callInTransaction(
                   store -> {
                     result.stageRows(store);
-                    if (unknown.stream().anyMatch(marker -> marker.getCreatorId() == context.office().getOfficeId())) {
+                    if (unknown.stream()
+                        .anyMatch(
+                            marker -> marker.getCreatorId() == context.office().getOfficeId())) {
                       store.recordLostMarker();
                     }
                     return insertMarkers(store, markers);

@@ -1,6 +1,5 @@
 package org.rowship.coordination.recovery;
 
-import org.rowship.storage.catalog.TokenResumption;
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -33,6 +32,7 @@ import org.rowship.replication.snapshot.OutgoingSnapshots;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TokenResumption;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.LogRetention;
 import org.rowship.storage.log.VersionVectorStore;

@@ -1,11 +1,10 @@
 package org.rowship.coordination.recovery;
 
-import org.rowship.storage.catalog.TokenResumption;
 import com.google.common.collect.Maps;
-import java.util.Map;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -27,6 +26,7 @@ import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.replication.ship.MarkerExchange;
 import org.rowship.storage.catalog.MigrationProgress;
+import org.rowship.storage.catalog.TokenResumption;
 
 /**
  * Halts an office with an {@link UnacceptedHistory}, ahead of the other history checks. It checks
@@ -57,7 +57,9 @@ public final class PromotionGuard implements HistoryCheck {
         !office.isHeadOffice()
             || !office.hasRows()
             || TokenResumption.isHeadConfirmed(connection)
-            || !Sql.queryBoolean(connection, "SELECT EXISTS (SELECT FROM rowship.replicated_table WHERE token AND relation::text NOT LIKE 'rowship.%')");
+            || !Sql.queryBoolean(
+                connection,
+                "SELECT EXISTS (SELECT FROM rowship.replicated_table WHERE token AND relation::text NOT LIKE 'rowship.%')");
     Promotions checked = readCheckedPromotions(connection);
     unaccepted =
         office.hasRows()
@@ -114,7 +116,9 @@ public final class PromotionGuard implements HistoryCheck {
     formatsByPeerId.put(peerId, hello.formatVersion());
   }
 
-  /** A head office that may have been replaced ships nothing, because it can have unshipped grants. */
+  /**
+   * A head office that may have been replaced ships nothing, because it can have unshipped grants.
+   */
   @Override
   public boolean mayShip(int peerId) {
     readyPeerIds.add(peerId);

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Resumes the tokens of a rebooted office behind a {@link TokenFence}, while offices that can have
  * its earlier changes are offline, and removes the fence afterwards. An office with any sign of a
- * restore waits for them, because their changes would conflict with its edits, unless its {@link LinkRecordFile} shows that they have none.
+ * restore waits for them, because their changes would conflict with its edits, unless its {@link
+ * LinkRecordFile} shows that they have none.
  */
 final class EarlyResumption {
   static final Duration INTERVAL = Duration.ofMillis(250);
@@ -53,7 +54,9 @@ final class EarlyResumption {
       context.pool().run(TokenResumption::recordCurrentDisk);
       isDiskMarked = true;
     }
-    if (!TokenService.hasProtectedTables(context.getCatalog()) || replication.isHeadOffice() || !replication.hasRows()) {
+    if (!TokenService.hasProtectedTables(context.getCatalog())
+        || replication.isHeadOffice()
+        || !replication.hasRows()) {
       return;
     } else if (state.hasOwnChanges()) {
       context.linkRecord().updateRecord();
@@ -120,7 +123,9 @@ final class EarlyResumption {
             .isCurrent(answer, replication.getAppliedVersionVector())) {
       boolean ignoresRestore = hasShippedChanges();
       if (ignoresRestore || !hasLostChanges()) {
-        context.pool().run(connection -> TokenResumption.resumeBehindFence(connection, ignoresRestore));
+        context
+            .pool()
+            .run(connection -> TokenResumption.resumeBehindFence(connection, ignoresRestore));
       }
     }
   }

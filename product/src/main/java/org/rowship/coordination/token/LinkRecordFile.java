@@ -36,8 +36,14 @@ public final class LinkRecordFile {
   void updateRecord() throws SQLException {
     long markerCount = markers.countOwnMarkers().totalCount();
     Set<Integer> openIds = office.getLinkPeers().openIds();
-    if (written == null || written.markerCount() != markerCount || !written.openIds().equals(openIds)) {
-      written = new LinkRecord(markerCount, openIds, office.getSeenVersionVector().filterOffice(office.getOfficeId()));
+    if (written == null
+        || written.markerCount() != markerCount
+        || !written.openIds().equals(openIds)) {
+      written =
+          new LinkRecord(
+              markerCount,
+              openIds,
+              office.getSeenVersionVector().filterOffice(office.getOfficeId()));
     }
     file.write(written);
   }
@@ -45,6 +51,7 @@ public final class LinkRecordFile {
   /** Returns whether the record of the previous session shows that no offline office is needed. */
   boolean provesOwnChanges(OwnChangeReport report) throws SQLException {
     return initial != null
-        && initial.provesOwnChanges(markers.countOwnMarkers().earlierCount(), report, office.getAppliedVersionVector());
+        && initial.provesOwnChanges(
+            markers.countOwnMarkers().earlierCount(), report, office.getAppliedVersionVector());
   }
 }

@@ -48,7 +48,8 @@ final class RecoveryCheck {
     ownChanges =
         new OwnChangeReport(
             VersionVector.EMPTY,
-            Set.copyOf(office.getTopology().getCandidateNeighborIds(office.getOfficeId())), Set.of());
+            Set.copyOf(office.getTopology().getCandidateNeighborIds(office.getOfficeId())),
+            Set.of());
   }
 
   /** Returns the result as of the last {@link #readProgress}. */

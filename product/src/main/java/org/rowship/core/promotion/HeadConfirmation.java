@@ -13,7 +13,9 @@ import org.rowship.core.topology.Topology;
 public final class HeadConfirmation {
   private final Map<Integer, Boolean> isDiskCurrentById = new HashMap<>();
 
-  /** {@code isDiskCurrent} is false if the linked office {@code childId} has a sign of a restore. */
+  /**
+   * {@code isDiskCurrent} is false if the linked office {@code childId} has a sign of a restore.
+   */
   public synchronized void recordAnswer(int childId, boolean isDiskCurrent) {
     isDiskCurrentById.put(childId, isDiskCurrent);
   }

@@ -9,7 +9,8 @@ import org.rowship.core.version.VersionVector;
  *
  * @param markerCount the number of the office's own markers
  * @param openIds the offices with a link, read after {@code markerCount}
- * @param ownChanges includes all that the office has shipped to an office that is not in {@code openIds}
+ * @param ownChanges includes all that the office has shipped to an office that is not in {@code
+ *     openIds}
  */
 public record LinkRecord(long markerCount, Set<Integer> openIds, VersionVector ownChanges) {
   /**
@@ -17,7 +18,8 @@ public record LinkRecord(long markerCount, Set<Integer> openIds, VersionVector o
    *
    * @param earlierMarkerCount the number of its known markers from before this session
    */
-  public boolean provesOwnChanges(long earlierMarkerCount, OwnChangeReport report, VersionVector applied) {
+  public boolean provesOwnChanges(
+      long earlierMarkerCount, OwnChangeReport report, VersionVector applied) {
     return earlierMarkerCount <= markerCount
         && report.caughtUpIds().containsAll(openIds)
         && applied.containsAll(ownChanges.union(report.changes()));

@@ -10,4 +10,5 @@ import org.rowship.core.version.VersionVector;
  * @param unansweredIds the offices without a report that can have further changes of it
  * @param caughtUpIds the offices that have answered, and have all that they ever received
  */
-public record OwnChangeReport(VersionVector changes, Set<Integer> unansweredIds, Set<Integer> caughtUpIds) {}
+public record OwnChangeReport(
+    VersionVector changes, Set<Integer> unansweredIds, Set<Integer> caughtUpIds) {}

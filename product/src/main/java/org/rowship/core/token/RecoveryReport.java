@@ -14,7 +14,8 @@ import org.rowship.core.version.VersionVector;
  * @param settledMoveIds the moves and the replaced rows of fallbacks whose ended links carried
  *     nothing that its disk lacks
  * @param links as of before {@code versionVector}; null from format 3, which has no fallbacks
- * @param hasHeadChanges whether it has at least recovered the head office's and the retired offices' changes; false from format 4
+ * @param hasHeadChanges whether it has at least recovered the head office's and the retired
+ *     offices' changes; false from format 4
  */
 public record RecoveryReport(
     long sessionId,
@@ -28,7 +29,11 @@ public record RecoveryReport(
   }
 
   public RecoveryReport(
-      long sessionId, boolean isResumed, Set<Long> settledMoveIds, VersionVector versionVector, @Nullable LinkPeers links) {
+      long sessionId,
+      boolean isResumed,
+      Set<Long> settledMoveIds,
+      VersionVector versionVector,
+      @Nullable LinkPeers links) {
     this(sessionId, isResumed, settledMoveIds, versionVector, links, false);
   }
 

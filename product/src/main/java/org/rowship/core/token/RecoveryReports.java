@@ -85,7 +85,11 @@ public final class RecoveryReports {
       reports.merge(
           officeId,
           report,
-          (first, later) -> (!first.isResumed() && later.isResumed()) || (!first.hasHeadChanges() && later.hasHeadChanges()) ? later : first);
+          (first, later) ->
+              (!first.isResumed() && later.isResumed())
+                      || (!first.hasHeadChanges() && later.hasHeadChanges())
+                  ? later
+                  : first);
     }
   }
 }

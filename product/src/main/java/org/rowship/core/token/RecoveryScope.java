@@ -1,7 +1,6 @@
 package org.rowship.core.token;
 
 import com.google.common.collect.Maps;
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.rowship.core.topology.FallbackRow;
 import org.rowship.core.topology.Office;
@@ -38,7 +38,8 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
     for (int id : findRequiredIds(officeId, reports)) {
       RecoveryReport report = reports.get(id);
       isCaughtUp &= report != null && applied.containsAll(report.versionVector());
-      if (awaitedIds.contains(id) && (report == null || !authority.isCurrent(report.versionVector(), applied))) {
+      if (awaitedIds.contains(id)
+          && (report == null || !authority.isCurrent(report.versionVector(), applied))) {
         pendingIds.add(id);
       }
     }
@@ -53,7 +54,8 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
    * can grow with {@code reports}, which must include the one of {@code officeId}.
    */
   public Set<Integer> findRequiredIds(int officeId, Map<Integer, RecoveryReport> reports) {
-    return searchOffices(officeId, List.of(officeId, topology.getHead().id()), reports, RecoveryReport::isResumed);
+    return searchOffices(
+        officeId, List.of(officeId, topology.getHead().id()), reports, RecoveryReport::isResumed);
   }
 
   /**
@@ -62,9 +64,11 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
    */
   private Set<Integer> findAwaitedIds(int officeId, Map<Integer, RecoveryReport> reports) {
     int headId = topology.getHead().id();
-    Set<Integer> awaitedIds = searchOffices(officeId, List.of(headId), reports, RecoveryReport::hasHeadChanges);
+    Set<Integer> awaitedIds =
+        searchOffices(officeId, List.of(headId), reports, RecoveryReport::hasHeadChanges);
     if (officeId != headId) {
-      awaitedIds.addAll(searchOffices(officeId, List.of(officeId), reports, RecoveryReport::isResumed));
+      awaitedIds.addAll(
+          searchOffices(officeId, List.of(officeId), reports, RecoveryReport::isResumed));
     }
     return awaitedIds;
   }
@@ -81,13 +85,20 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
         changes = changes.union(entry.getValue().versionVector().filterOffice(officeId));
       }
     }
-    Set<Integer> unansweredIds = searchOffices(officeId, List.of(officeId), reports, RecoveryReport::isResumed);
+    Set<Integer> unansweredIds =
+        searchOffices(officeId, List.of(officeId), reports, RecoveryReport::isResumed);
     unansweredIds.removeAll(reports.keySet());
-    return new OwnChangeReport(changes, unansweredIds, Set.copyOf(Maps.filterValues(reports, RecoveryReport::isResumed).keySet()));
+    return new OwnChangeReport(
+        changes,
+        unansweredIds,
+        Set.copyOf(Maps.filterValues(reports, RecoveryReport::isResumed).keySet()));
   }
 
   private Set<Integer> searchOffices(
-      int officeId, List<Integer> startIds, Map<Integer, RecoveryReport> reports, Predicate<RecoveryReport> endsSearch) {
+      int officeId,
+      List<Integer> startIds,
+      Map<Integer, RecoveryReport> reports,
+      Predicate<RecoveryReport> endsSearch) {
     Set<Integer> visitedIds = new HashSet<>();
     Set<Integer> requiredIds = new TreeSet<>();
     Deque<Integer> queue = new ArrayDeque<>(startIds);

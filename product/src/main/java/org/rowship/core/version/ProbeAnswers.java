@@ -1,8 +1,8 @@
 package org.rowship.core.version;
 
-import java.util.stream.Collectors;
-import java.util.function.IntPredicate;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
  * What the offices have answered to one probe, each at another time.
@@ -18,7 +18,11 @@ public record ProbeAnswers(
 
   /** Counts the offices that match {@code isExcluded} as retired. */
   public ProbeAnswers withoutOffices(IntPredicate isExcluded) {
-    return new ProbeAnswers(captured, claimed, activeIds.stream().filter(id -> !isExcluded.test(id)).collect(Collectors.toSet()), doneIds);
+    return new ProbeAnswers(
+        captured,
+        claimed,
+        activeIds.stream().filter(id -> !isExcluded.test(id)).collect(Collectors.toSet()),
+        doneIds);
   }
 
   public boolean hasAnsweredOrLeft(int officeId) {

@@ -1,6 +1,5 @@
 package org.rowship.operations.convergence;
 
-import java.util.function.IntPredicate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.ProbeAnswers;
@@ -88,16 +88,20 @@ public final class LossDetector {
 
   /**
    * Returns the earlier changes that any active office still has, and the counters that row
-   * recovery will add, or null if an office does not answer. A fenced office counts as retired, because the promotion can be waiting for the caller.
+   * recovery will add, or null if an office does not answer. A fenced office counts as retired,
+   * because the promotion can be waiting for the caller.
    */
   public static @Nullable VersionVector findSurvivingChanges(ProbeService probes)
       throws InterruptedException, AdminException {
     SurvivorSearch search = new SurvivorSearch();
-    return runSearch(probes, search, probes::isFenced) == null ? search.getSurvivingChanges() : null;
+    return runSearch(probes, search, probes::isFenced) == null
+        ? search.getSurvivingChanges()
+        : null;
   }
 
   /** Returns the answers to a probe that an office has not answered, or null if there is none. */
-  private static @Nullable ProbeAnswers runSearch(ProbeService probes, SurvivorSearch search, IntPredicate isExcluded)
+  private static @Nullable ProbeAnswers runSearch(
+      ProbeService probes, SurvivorSearch search, IntPredicate isExcluded)
       throws InterruptedException, AdminException {
     while (search.needsProbe()) {
       ProbeAnswers answers = runProbe(probes).withoutOffices(isExcluded);

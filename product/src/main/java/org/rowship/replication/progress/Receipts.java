@@ -1,7 +1,7 @@
 package org.rowship.replication.progress;
 
 import static com.google.common.base.Preconditions.checkState;
-import org.rowship.storage.catalog.TokenResumption;
+
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -17,6 +17,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.Deadline;
+import org.rowship.storage.catalog.TokenResumption;
 import org.rowship.storage.log.LogFlusher;
 
 /**

@@ -229,7 +229,9 @@ public final class PeerSession implements LinkListener {
       // The window can be full of frames that the peer defers until it gets a confirmation.
       writeMarkers(shipper, /* ignoresWindow= */ markers.isSynchronized());
     }
-    if (shipper != null && (markers == null || markers.isSynchronized()) && local.historyCheck().mayShip(link.getPeerId())) {
+    if (shipper != null
+        && (markers == null || markers.isSynchronized())
+        && local.historyCheck().mayShip(link.getPeerId())) {
       Objects.requireNonNull(snapshots).reviseDecision(markers);
       sendDueReport(current.reporter(), shipper);
       hasMoreWork |=

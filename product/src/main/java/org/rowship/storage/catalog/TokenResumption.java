@@ -17,14 +17,18 @@ public final class TokenResumption {
     return Sql.queryBoolean(connection, "SELECT rowship.are_tokens_resumed()");
   }
 
-  /** Returns whether this is the head office, and has not been replaced before its database started. */
+  /**
+   * Returns whether this is the head office, and has not been replaced before its database started.
+   */
   public static boolean isHeadConfirmed(Connection connection) throws SQLException {
     return Sql.queryBoolean(connection, "SELECT rowship.is_confirmed_head_office()");
   }
 
   /** Has no effect until the suspension has stored its pending offices. */
   public static void confirmHead(Connection connection) throws SQLException {
-    Sql.update(connection, "UPDATE rowship.token_resumption SET is_head_confirmed = true WHERE origin = rowship.get_origin()");
+    Sql.update(
+        connection,
+        "UPDATE rowship.token_resumption SET is_head_confirmed = true WHERE origin = rowship.get_origin()");
   }
 
   /** Suspends all tokens, also those that the current incarnation has used or received. */
@@ -40,7 +44,8 @@ public final class TokenResumption {
    *
    * @param ignoresRestore whether the office is known to have all own changes that have left it
    */
-  public static void resumeBehindFence(Connection connection, boolean ignoresRestore) throws SQLException {
+  public static void resumeBehindFence(Connection connection, boolean ignoresRestore)
+      throws SQLException {
     Sql.update(
         connection,
         """
@@ -48,7 +53,8 @@ public final class TokenResumption {
         WHERE origin = rowship.get_origin() AND (? OR EXISTS (TABLE rowship.current_disk)) AND NOT EXISTS (TABLE rowship.halt)
           AND NOT EXISTS (SELECT FROM rowship.tombstone_%d WHERE token_holder = rowship.get_office_id())
         """
-            .formatted(TokenSql.TABLE_TOKEN_ID), ignoresRestore);
+            .formatted(TokenSql.TABLE_TOKEN_ID),
+        ignoresRestore);
   }
 
   public static boolean wasDiskCurrent(Connection connection) throws SQLException {

@@ -1,8 +1,8 @@
 package org.rowship.core.token;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,8 +45,10 @@ class RecoveryScopeTest {
   @Test
   void offlineDepotBehindAFencedHubDelaysNoOtherOfficesTokens() {
     RecoveryReport fenced = new RecoveryReport(1, false, Set.of(), VersionVector.EMPTY, null, true);
-    Map<Integer, RecoveryReport> reports = new HashMap<>(Map.of(1, SUSPENDED, 2, RESUMED, 3, fenced, 4, RESUMED));
-    assertThat(scope.getProgress(1, reports, VersionVector.EMPTY)).isEqualTo(new RecoveryProgress(List.of(), false));
+    Map<Integer, RecoveryReport> reports =
+        new HashMap<>(Map.of(1, SUSPENDED, 2, RESUMED, 3, fenced, 4, RESUMED));
+    assertThat(scope.getProgress(1, reports, VersionVector.EMPTY))
+        .isEqualTo(new RecoveryProgress(List.of(), false));
     reports.putAll(Map.of(1, fenced, 6, SUSPENDED));
     assertThat(scope.getProgress(6, reports, VersionVector.EMPTY).pendingIds()).isEmpty();
     reports.putAll(Map.of(1, SUSPENDED, 3, SUSPENDED));
