@@ -1,8 +1,8 @@
 package org.rowship.coordination.promotion;
 
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
@@ -34,7 +34,8 @@ class DestroyedBacklogIT {
   @Test
   void promotionWaitsForNeitherAReplicaTriggerNorAMigration() throws Exception {
     cluster.start();
-    cluster.waitUntilValue("hub-1", "SELECT count(DISTINCT office_id) FROM rowship.office_fallback", 2);
+    cluster.waitUntilValue(
+        "hub-1", "SELECT count(DISTINCT office_id) FROM rowship.office_fallback", 2);
     cluster.waitUntilConverged();
     long firstCopyCount = countUnloggedChanges();
     cluster.getCluster().cutLink("hub-1", "hub-2", Direction.BOTH);

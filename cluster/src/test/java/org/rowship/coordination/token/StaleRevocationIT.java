@@ -75,6 +75,7 @@ class StaleRevocationIT {
     retireOffice("depot-2");
     head.acquire("rate", formatKeys(2, 3, 5, 6));
     head.execute("UPDATE rate SET value = 7 WHERE id = 3");
+    cluster.applyMigration("ALTER TABLE rate ADD extra int DEFAULT 5").assertSuccess();
     new TokenClient(cluster, "branch").acquire("rate", formatKeys(4));
 
     cluster.start("hub-1", ProcessKind.AGENT);

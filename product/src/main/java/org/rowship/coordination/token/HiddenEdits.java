@@ -93,11 +93,7 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
       List<Change> winners =
           new ArrayList<>(new RowStore(connection, table).readStamps(candidates, false));
       winners.addAll(new TombstoneStore(connection, table).readStamps(candidates));
-      Set<RowKey> revokedKeys =
-          winners.stream()
-                  .anyMatch(winner -> winner.stamp().tokenEpoch() >= Stamp.REVOCATION_EPOCH_STEP)
-              ? Set.copyOf(new TokenTable(connection, table).findRevokedKeys(winners))
-              : Set.of();
+      Set<RowKey> revokedKeys = Set.copyOf(RevokedRows.findKeys(connection, winners));
       for (Change winner : winners) {
         losersByKey.get(winner.key()).stream()
             .map(loser -> findEntry(winner, loser, revokedKeys.contains(winner.key()), managerId))
@@ -142,7 +138,7 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
           AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)
         ON CONFLICT DO NOTHING
         """
-            .formatted(Stamp.REVOCATION_EPOCH_STEP, RevokedRows.getCondition()));
+            .formatted(Stamp.REVOCATION_EPOCH_STEP, RevokedRows.getStampCondition()));
   }
 
   @Override
@@ -169,8 +165,9 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
         if (isApplied.get()) {
           OutboxStore.appendChanges(connection, List.of(change));
           if (entry.cause() == Cause.STALE_REVOCATION) {
-            // The retired holder's next edit can follow.
-            RevokedRows.insertChange(connection, change);
+            // The transfer is now a loser, and the retired holder's next edit can follow.
+            RevokedRows.insertStamps(
+                connection, List.of(change, change.withStamp(entry.transfer())));
           }
         }
       }

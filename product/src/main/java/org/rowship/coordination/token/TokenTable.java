@@ -48,7 +48,7 @@ final class TokenTable {
       captured AS (
         INSERT INTO rowship.outbox_%7$s %8$s
         SELECT _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %9$s,
-          base_origin, base_counter, %10$s, key, row_values FROM written RETURNING table_id, edited_at, key, row_values)%11$s
+          base_origin, base_counter, %10$s, key, row_values FROM written RETURNING table_id, version, edited_at, token_epoch, key, row_values)%11$s
       SELECT n FROM written
       """;
 
@@ -76,7 +76,7 @@ final class TokenTable {
         INSERT INTO rowship.outbox_%4$s %5$s
         SELECT origin, counter, version, edited_at, token_epoch, token_holder, table_id,
           base_origin, base_counter, %6$s, key, row_values FROM written LEFT JOIN evicted USING (key)
-        RETURNING table_id, edited_at, key, row_values)%13$s
+        RETURNING table_id, version, edited_at, token_epoch, key, row_values)%13$s
       SELECT n FROM written
       """;
 
@@ -136,26 +136,6 @@ final class TokenTable {
         row -> new RowKey(schemaVersion.tableId(), row.getBytes(1)),
         officeIds,
         limit);
-  }
-
-  /** Returns the keys of those {@code winners} that repeat an edit in {@link RevokedRows}. */
-  List<RowKey> findRevokedKeys(List<Change> winners) throws SQLException {
-    ChangeRelation relation =
-        ChangeRelation.ofKeys(schemaVersion, winners)
-            .withBytes("key", change -> change.key().image())
-            .withStamp();
-    return Sql.query(
-        connection,
-        "SELECT u.n FROM %s, LATERAL (SELECT %s AS table_id, u.edited_at, u.key, (SELECT %s FROM %s t WHERE %s) AS row_values) e WHERE %s"
-            .formatted(
-                getKeySource(relation),
-                schemaVersion.tableId(),
-                schemaVersion.getValuesImage("t"),
-                schemaVersion.tableName(),
-                keyMatch,
-                RevokedRows.getCondition()),
-        row -> winners.get(row.getInt(1)).key(),
-        relation.getParameters());
   }
 
   /** Transfers tokens of live rows, and returns the transfers that happened. */
