@@ -1,5 +1,7 @@
 # Rejected rows are set aside automatically (C80, C250, F3)
 
+This mechanism was [replaced](relaxed-checks.md) in release 0.5.0.
+
 **Problem.** An offline office's row that violates a new constraint stopped that office's later changes, and the migration,
 until an operator acted. [No table can have both](bug-C80-offline-row-violates-migration.md) the row and the constraint.
 

@@ -10,6 +10,8 @@ const EXPLANATIONS_BY_KIND = {
   unique_violation: COLLISION,
   exclusion_violation: COLLISION,
   repair: "A repair replaced the loser with another office's copy of the row.",
+  check_violation: "This row violates a CHECK or NOT NULL constraint that its office did not have when it saved the row. It is still in the table. "
+    + "Correct or delete it, and the conflict closes by itself.",
   foreign_key_violation: "This row is an orphan: one office saved it while another deleted or changed its parent. It is still in the table. "
     + "Insert the parent again, or change or delete this row, and the conflict closes by itself.",
 };
@@ -42,18 +44,18 @@ function listExplanations({ comparison, missing_parents, constraints }) {
     ...missing_parents.map(({ constraint, table, row_key }) => createNotice(`Missing parent: ${table} `, createValue(row_key), ` (${constraint})`)),
     ...listKeyChanges(conflict),
     conflict.merge_error && createNotice(`The merge function left it open: ${conflict.merge_error}`),
-    !isOrphan(conflict) && createEditNotice(conflict),
+    !isRowViolation(conflict) && createEditNotice(conflict),
   ].filter(Boolean);
 }
 
-const isOrphan = (conflict) => conflict.kind === "foreign_key_violation";
+const isRowViolation = (conflict) => ["foreign_key_violation", "check_violation"].includes(conflict.kind);
 
 const isMergeable = ({ conflict, winner_exists, loser_exists, columns }) =>
   conflict.state === "open" && conflict.kind === "concurrent_edit" && winner_exists && loser_exists && columns.some((column) => column.different);
 
 function listSides({ conflict, winner_exists, loser_exists, winner_is_historical }) {
   const loser = { title: "Loser", side: "losing", exists: loser_exists };
-  if (isOrphan(conflict)) return [{ ...loser, title: "Row" }];
+  if (isRowViolation(conflict)) return [{ ...loser, title: "Row" }];
   return [{ title: conflict.state === "resolved" && !winner_is_historical ? "Today" : "Winner", side: "winning", exists: winner_exists }, loser];
 }
 
@@ -78,7 +80,7 @@ function createForm(comparison, handleResult) {
   const { conflict, columns } = comparison;
   const createButton = (keep, label) => createElement("button",
     { type: "button", id: `keep-${keep.toLowerCase()}`, onclick: () => handleResult(resolveConflicts([conflict], keep)) }, label);
-  const actions = isOrphan(conflict) ? [createButton("WINNER", "Accept the orphan")] : [createButton("WINNER", "Keep winner"), createButton("LOSER", "Keep loser")];
+  const actions = isRowViolation(conflict) ? [createButton("WINNER", conflict.kind === "check_violation" ? "Accept the row" : "Accept the orphan")] : [createButton("WINNER", "Keep winner"), createButton("LOSER", "Keep loser")];
   if (isMergeable(comparison)) actions.push(createNote("or pick a side for each differing column, and"), createElement("button", { id: "merge" }, "Merge"));
   const onsubmit = (event) => {
     event.preventDefault();

@@ -52,6 +52,7 @@ function createEffect({ table, row_key, action, columns }) {
 function describePreview(conflict, keep, { error, effects, row_count }) {
   const createRemark = (text) => createParagraph(`${conflict.table_name} `, createValue(conflict.row_key), text);
   if (error) return [createNotice(`${conflict.table_name} ${conflict.row_key} stays as it is: ${error.message}`)];
+  if (conflict.kind === "check_violation") return [createRemark(" stays in the table and still violates its constraint.")];
   if (conflict.kind === "foreign_key_violation") return [createRemark(" stays in the table without its parent.")];
   if (keep === "WINNER") {
     return [createRemark(COLLISION_KINDS.includes(conflict.kind) && conflict.state === "open"

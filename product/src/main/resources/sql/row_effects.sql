@@ -5,7 +5,7 @@ WITH conflict AS MATERIALIZED (
     -- The text forms of the row with the loser's key, because the log's JSON hides some changes.
     nullif(current_setting('rowship.previewed_row'), '')::jsonb AS previewed_row
   FROM rowship.conflict
-  WHERE conflict_id = ? AND kept <> 'winner' AND kind <> 'foreign_key_violation'),
+  WHERE conflict_id = ? AND kept <> 'winner' AND NOT rowship.is_row_violation(kind)),
 replaced AS (
   SELECT 1 + p.row_index AS row_index, t.relation::text AS table_name, p.row_values || coalesce(p.text_forms, '{}') AS old_row,
     (SELECT jsonb_object_agg(name, p.row_values -> name) FROM unnest(rowship.get_key_columns(t.relation)) name) AS row_key

@@ -5,8 +5,13 @@ WITH RECURSIVE root AS (
   SELECT to_regclass(name) AS relation FROM unnest(?::text[]) name WHERE to_regclass(name) IS NOT NULL
 ), member AS (
   SELECT relation FROM root UNION SELECT relid FROM root, pg_partition_tree(relation)
+), relaxed_not_null AS (
+  -- A relaxed check counts as the constraint that it stands for. See routines/69_relaxed_check.sql.
+  SELECT k.oid, conrelid, conkey FROM member JOIN pg_constraint k ON conrelid = relation
+  WHERE contype = 'c' AND pg_get_constraintdef(k.oid) ~ '[{]replica,rowship_not_null[}]'
 ), table_column AS (
-  SELECT a.attrelid::regclass AS relation, a.attname, a.atttypid, a.atttypmod, a.attcollation, a.attnotnull,
+  SELECT a.attrelid::regclass AS relation, a.attname, a.atttypid, a.atttypmod, a.attcollation,
+    a.attnotnull OR (a.attrelid, ARRAY[a.attnum]) IN (SELECT conrelid, conkey FROM relaxed_not_null) AS attnotnull,
     d.oid AS expression_oid, d.adbin
   FROM root JOIN pg_attribute a ON a.attrelid = root.relation
   LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum AND a.attgenerated <> ''
@@ -24,7 +29,7 @@ WITH RECURSIVE root AS (
   -- A foreign key to a table that is not replicated is each office's own.
   SELECT k.oid, k.conname, k.conbin, k.conrelid::regclass::text AS owner
   FROM member JOIN pg_constraint k ON k.conrelid = member.relation
-  WHERE k.conislocal AND (k.contype IN ('c', 'x') OR k.confrelid IN (SELECT relation FROM member))
+  WHERE k.conislocal AND k.oid NOT IN (SELECT oid FROM relaxed_not_null) AND (k.contype IN ('c', 'x') OR k.confrelid IN (SELECT relation FROM member))
   UNION ALL
   SELECT k.oid, k.conname, k.conbin, k.contypid::regtype::text
   FROM used_type JOIN pg_constraint k ON k.contypid = used_type.oid WHERE k.contype = 'c'
@@ -89,14 +94,16 @@ WITH RECURSIVE root AS (
     'provider locale ' || coalesce(j ->> 'daticulocale', j ->> 'datlocale'))
   FROM pg_database d, to_jsonb(d) j
   WHERE d.datname = current_database() AND EXISTS (
-    SELECT FROM (SELECT conbin::text FROM used_constraint UNION ALL SELECT concat(indexprs, indpred) FROM used_index
+    SELECT FROM (SELECT CASE WHEN pg_get_constraintdef(oid) ~ '[{]replica,rowship_check[}]'
+      THEN substring(conbin::text FROM '^(.*)[{]SCALARARRAYOPEXPR') ELSE conbin::text END FROM used_constraint UNION ALL SELECT concat(indexprs, indpred) FROM used_index
       UNION ALL SELECT adbin::text FROM table_column) expression (tree)
     WHERE regexp_replace(tree, ':opfuncid (67|157) [^{]*', '', 'g') LIKE '%:inputcollid 100 %')
 )
 SELECT label COLLATE "C", label COLLATE "C", definition COLLATE "C" FROM named_object
 UNION ALL
 SELECT owner || ' ' || definition, format('constraint %I of %s', conname, owner), definition
-FROM used_constraint, regexp_replace(pg_get_constraintdef(oid, true), ' NOT VALID$', '') definition
+FROM used_constraint, regexp_replace(regexp_replace(pg_get_constraintdef(oid, true), ' NOT VALID$', ''),
+  '^CHECK [(]NULLIF[(](.*), current_setting[(][^,]*[{]replica,rowship_check[}][^)]*[)][)]', 'CHECK (\1') definition
 UNION ALL
 SELECT indrelid::regclass || ' ' || definition, format('index %s of %s', indexrelid::regclass, indrelid::regclass), definition
 FROM used_index, concat_ws(' ', CASE WHEN indisprimary THEN 'PRIMARY KEY' ELSE 'UNIQUE' END,

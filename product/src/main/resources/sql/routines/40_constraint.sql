@@ -12,6 +12,10 @@ RETURN -2 - (row_index + 1::bigint) * 256 - part_index;
 CREATE OR REPLACE FUNCTION rowship.get_text_index(row_index int) RETURNS bigint LANGUAGE sql IMMUTABLE
 RETURN rowship.get_part_index(row_index, 255);
 
+-- Returns whether a conflict of this kind has no loser, but one row that stays in its table.
+CREATE OR REPLACE FUNCTION rowship.is_row_violation(kind text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN kind IN ('foreign_key_violation', 'check_violation');
+
 CREATE OR REPLACE VIEW rowship.stored_replaced_row AS
 SELECT conflict_id, resolver_origin, row_index, table_id, origin, counter, edited_at, result_epoch, result_version, result_edited_at,
   resolved_at, resolved_by, keep, row_values
@@ -35,7 +39,9 @@ SELECT conflict_id, table_id, key, origin, edited_at, detected_at, 'concurrent_e
   row_key, losing_row::jsonb, exact_values::jsonb, NULL::jsonb AS colliders
 FROM rowship.conflict_entry
 UNION ALL
-SELECT conflict_id, table_id, key, origin, edited_at, detected_at, kind, is_head, is_reported,
+SELECT conflict_id, table_id, key, origin, edited_at, detected_at,
+  -- A row that violates a relaxed check is logged like an orphan. See TableConstraints.RelaxedCheck.
+  CASE WHEN foreign_key_names::text ~ '[{,]"CHECK ' THEN 'check_violation' ELSE kind END, is_head, is_reported,
   row_key, losing_row::jsonb, exact_values::jsonb, CASE WHEN cause = 'eviction' THEN colliders END
 FROM rowship.violation
 UNION ALL
@@ -73,7 +79,7 @@ FROM rowship.conflict_log e JOIN rowship.replicated_table t USING (table_id),
   rowship.build_published_entry(t.relation, e.kind, e.key, e.row_key, e.losing_row, e.exact_values,
     (SELECT shape_id FROM rowship.conflict_entry WHERE conflict_id = e.conflict_id
       UNION ALL SELECT shape_id FROM rowship.violation WHERE conflict_id = e.conflict_id LIMIT 1)) p (row_values)
-WHERE e.kind <> 'foreign_key_violation' AND octet_length(p.row_values::text) < ${max_image_bytes} - 2000
+WHERE NOT rowship.is_row_violation(e.kind) AND octet_length(p.row_values::text) < ${max_image_bytes} - 2000
   AND NOT EXISTS (SELECT FROM rowship.replaced_row_log r WHERE r.conflict_id = e.conflict_id AND r.row_index = -1 OFFSET 0);
 
 -- Replicates the log entry on which an edit acts. Each office derives its own entries, and one that applies the edit

@@ -108,7 +108,7 @@ FROM rowship.conflict_log e
   LEFT JOIN rowship.resolution r USING (conflict_id)
   LEFT JOIN LATERAL (
     SELECT * FROM rowship.replaced_row_log p WHERE r.conflict_id IS NOT NULL AND p.conflict_id = r.conflict_id AND p.row_index = 0
-      AND e.kind <> 'foreign_key_violation'
+      AND NOT rowship.is_row_violation(e.kind)
       -- A negative epoch marks an adopted resolution, which has not taken effect.
       AND p.result_epoch >= 0
     ORDER BY p.result_epoch DESC, p.result_version DESC, p.result_edited_at DESC, p.resolver_origin DESC LIMIT 1) p ON true
@@ -138,7 +138,7 @@ SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
   kind, state, detected_at, kept, resolved_at, resolved_by,
   rowship.get_change_id(w.stamp) AS winning_change,
   rowship.get_differing_columns(relation, winning_key, losing_values) AS differing_columns,
-  CASE WHEN kept <> 'winner' AND kind <> 'foreign_key_violation' THEN nullif(resolved_winning_row, 'null') END AS replaced_row,
+  CASE WHEN kept <> 'winner' AND NOT rowship.is_row_violation(kind) THEN nullif(resolved_winning_row, 'null') END AS replaced_row,
   (SELECT jsonb_agg(jsonb_build_object('table', t.relation::text, 'row', p.row_values) ORDER BY p.resolver_origin, p.row_index)
     FROM rowship.replaced_row_log p JOIN rowship.readable_table t USING (table_id)
     WHERE p.conflict_id = c.conflict_id AND p.keep <> 'winner'

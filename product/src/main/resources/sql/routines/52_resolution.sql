@@ -157,7 +157,7 @@ RETURNS void LANGUAGE plpgsql AS $$
 #variable_conflict use_variable
 DECLARE
   conflict rowship.conflict_detail := rowship.get_resolvable_conflict(conflict_id);
-  saves_loser boolean := keep = 'loser' AND conflict.kind <> 'foreign_key_violation';
+  saves_loser boolean := keep = 'loser' AND NOT rowship.is_row_violation(conflict.kind);
   winner jsonb;
   row_exists boolean;
 BEGIN
@@ -196,7 +196,7 @@ BEGIN
     RETURN;
   END IF;
   -- An orphan is its own winner, and can be accepted again after its acceptance has ended.
-  IF conflict.kind <> 'foreign_key_violation' THEN
+  IF NOT rowship.is_row_violation(conflict.kind) THEN
     PERFORM rowship.log_replaced_rows(conflict.relation, keep, ARRAY[conflict_id], '{0}', ARRAY[winner], ARRAY[saves_loser]);
   END IF;
   IF saves_loser THEN

@@ -34,12 +34,13 @@ LANGUAGE sql STABLE AS $$
   SELECT chain.* FROM chain JOIN pg_type t ON t.oid = chain.base_oid AND t.typtype <> 'd';
 $$;
 
--- Returns the NOT VALID checks of the table and its domains. conenforced exists from PostgreSQL 18.
+-- Returns the NOT VALID checks of the table and its domains, except relaxed ones. conenforced exists from PostgreSQL 18.
 CREATE OR REPLACE FUNCTION rowship.get_unvalidated_constraints(relation regclass) RETURNS SETOF pg_constraint LANGUAGE sql STABLE ROWS 1 AS $$
   SELECT k.* FROM (
     SELECT k.* FROM rowship.get_table_tree(relation) member JOIN pg_constraint k ON conrelid = member
     UNION ALL SELECT k.* FROM rowship.get_used_types(relation) used JOIN pg_constraint k ON contypid = used) k
-  WHERE contype IN ('c', 'n') AND NOT convalidated AND coninhcount = 0 AND NOT to_jsonb(k) @> '{"conenforced": false}';
+  WHERE contype IN ('c', 'n') AND NOT convalidated AND coninhcount = 0 AND NOT to_jsonb(k) @> '{"conenforced": false}'
+    AND NOT rowship.is_relaxed_check(k, 'check|not_null');
 $$;
 
 -- Returns the columns of a unique index that draw their values from a sequence of this office.

@@ -235,10 +235,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   UNION
   SELECT rowship.find_stamp_joins(tables)
   UNION
-  SELECT format('the constraint %I on %s is not immutable; a stored row that comes to violate it can neither move its token nor reach another office, '
+  SELECT format('the constraint %I on %s is not immutable; a stored row that comes to violate it can fail the restore of a dump, '
     'so check such a rule in an ordinary trigger, or declare its functions IMMUTABLE if they are', conname, conrelid::regclass)
-  FROM pg_constraint WHERE contype = 'c' AND coninhcount = 0 AND coalesce(pg_partition_root(conrelid), conrelid) = ANY (tables)
-    AND conname !~ 'rowship' AND NOT rowship.is_immutable_expression(conbin::text)
+  FROM pg_constraint k WHERE contype = 'c' AND coninhcount = 0 AND coalesce(pg_partition_root(conrelid), conrelid) = ANY (tables)
+    AND conname !~ 'rowship' AND NOT rowship.is_relaxed_check(k, 'check|not_null') AND NOT rowship.is_immutable_expression(conbin::text)
   UNION
   SELECT format('the keys in %s exceed JavaScript''s safe integers (2^53) at each office with an ID above 3; '
       'pass them to JavaScript as strings, or declare their sequences ''rowship: 32-bit''',

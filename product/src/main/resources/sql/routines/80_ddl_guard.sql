@@ -92,7 +92,9 @@ BEGIN
           WHERE t.oid = type_oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
       FROM unnest(types) type_oid ORDER BY 1),
     'check or not-null constraints', ARRAY(
-      SELECT 'constraint ' || conname FROM pg_constraint WHERE contype IN ('c', 'x') AND (conrelid = relation OR contypid = ANY (types))
+      SELECT CASE WHEN rowship.is_relaxed_check(k, 'not_null')
+        THEN 'not null ' || (SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = conkey[1]) ELSE 'constraint ' || conname END
+      FROM pg_constraint k WHERE contype IN ('c', 'x') AND (conrelid = relation OR contypid = ANY (types))
       UNION SELECT 'expiry ' || conrelid::regclass FROM rowship.list_expiry_checks(relation)
       UNION SELECT 'not null ' || attname FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND attnotnull
       UNION SELECT 'not null ' || oid::regtype FROM pg_type WHERE oid = ANY (types) AND typnotnull ORDER BY 1),

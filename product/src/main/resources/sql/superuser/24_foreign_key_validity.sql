@@ -16,7 +16,6 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   UPDATE pg_constraint SET convalidated = false WHERE oid IN (SELECT constraint_id FROM marked) AND convalidated;
 $$;
 
--- A dry run that needs to know which keys a migration validates sets rowship.keeps_validation.
 CREATE OR REPLACE FUNCTION rowship.mark_new_foreign_keys() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
@@ -25,7 +24,7 @@ DECLARE
     UNION SELECT tgrelid FROM pg_event_trigger_ddl_commands() JOIN pg_trigger g ON (classid, objid) = (g.tableoid, g.oid)
     WHERE tgname = '~rowship_stamp');
 BEGIN
-  IF relations <> '{}' AND current_setting('rowship.keeps_validation', true) IS DISTINCT FROM 'on' THEN
+  IF relations <> '{}' THEN
     relations := relations || ARRAY(SELECT relid::oid FROM unnest(relations) relation, pg_partition_tree(relation));
     PERFORM rowship.mark_foreign_keys_not_valid(ARRAY(
       SELECT oid FROM pg_constraint WHERE conrelid = ANY (relations)

@@ -247,16 +247,14 @@ final class MigrationIT {
             "--allow-constraints")
         .assertSuccess();
     cluster.start("depot-1", ProcessKind.AGENT);
-    cluster.waitUntilValue("depot-1", "SELECT needs_backfill FROM rowship.migration_failure", "t");
-    try (Connection connection =
-        OfficeDirectory.open(cluster.getOffice("depot-1").getDirectory()).getDatabase().connect()) {
-      Waits.waitUntilAsserted(
-          () ->
-              assertThat(ViolatingRows.findRows(connection, 3))
-                  .extracting(row -> (int) row.key().image()[row.key().image().length - 1])
-                  .containsExactlyInAnyOrder(1, 2, 3, 4));
+    waitUntilEqual("crate");
+    for (String office : cluster.getOfficeNames()) {
+      cluster.waitUntilValue(
+          office,
+          "SELECT string_agg(concat(row_key -> 'id', ' ', kind), ', ' ORDER BY row_key) FROM rowship.conflict WHERE table_name = 'crate' AND state = 'open'",
+          "2 check_violation, 3 check_violation, 5 foreign_key_violation, 10 unique_violation");
     }
-    assertThat(cluster.queryLong("depot-1", "SELECT count(kg) FROM crate")).isEqualTo(4996);
+    assertThat(cluster.queryLong("depot-1", "SELECT count(weight) FROM crate")).isEqualTo(4995);
     cluster.execute("depot-1", "DELETE FROM crate WHERE id <= 4");
     issueScript("ALTER TABLE crate DROP CONSTRAINT crate_weight_check, ALTER code DROP NOT NULL");
     waitUntilEqual("crate");

@@ -25,6 +25,15 @@ class CorrectedRowIT {
           .withSeed(
               "INSERT INTO item SELECT id, id, 1 FROM unnest('{1, 2, 11, 12, 21, 22, 23, 24}'::int[]) id");
 
+  /** The direct checks must keep rejecting rows, however long a test takes. */
+  @BeforeAll
+  static void postponeRelaxation() throws Exception {
+    for (String office : cluster.getOfficeNames()) {
+      cluster.executeAsAdmin(
+          office, "UPDATE rowship.rejection_policy SET set_aside_delay = '1 hour'");
+    }
+  }
+
   @BeforeAll
   static void addCheck() throws Exception {
     cluster.execute("head", "ALTER TABLE item ADD CHECK (amount > 0)");

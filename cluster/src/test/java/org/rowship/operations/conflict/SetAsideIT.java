@@ -17,13 +17,16 @@ class SetAsideIT {
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
-              "item: {}\nparcel: {}\npallet: {}",
+              "item: {}\nparcel: {}\npallet: {}\nletter: {}\naccount: {}",
               """
       CREATE FUNCTION is_accepted(amount int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
         AS 'BEGIN IF amount < 0 THEN RETURN rowship.get_office_id() = 3; END IF; RETURN true; END';
       CREATE DOMAIN amount AS int CHECK (public.is_accepted(VALUE));
       CREATE TABLE item (id int PRIMARY KEY, amount amount);
       CREATE TABLE parcel (id int PRIMARY KEY, weight int);
+      CREATE TABLE letter (id int PRIMARY KEY, body text); CREATE TABLE account (id int PRIMARY KEY, balance amount);
+      CREATE FUNCTION rowship_merge(winner account, loser account) RETURNS TABLE (balance amount) LANGUAGE sql STABLE
+        AS 'SELECT greatest(winner.balance, loser.balance)';
       CREATE TABLE pallet (id int PRIMARY KEY, box_count int, note text)
       """)
           .withSeed("INSERT INTO item VALUES (1, 1); INSERT INTO parcel VALUES (1, 1)");
@@ -80,7 +83,7 @@ class SetAsideIT {
     cluster.execute("depot-1", "INSERT INTO crate VALUES (0), (1)");
     cluster
         .applyMigration(
-            "ALTER TABLE crate ADD CHECK (id > 0)", "--allow-constraints", "--assume-current")
+            "CREATE INDEX ON crate ((1 / id))", "--allow-constraints", "--assume-current")
         .assertSuccess();
     cluster.healLink("depot-1");
     waitUntilBlocked("fails and will be retried");
@@ -95,26 +98,63 @@ class SetAsideIT {
   }
 
   @Test
-  void setsAsideTheRowsThatBlockAMigration() throws Exception {
+  void keepsTheEarlierVersionOfARowThatANewIndexCannotHold() throws Exception {
+    cluster.execute("head", "INSERT INTO letter VALUES (1, 'a')");
+    cluster.waitUntilConverged();
     cluster.cutLink("depot-1");
-    cluster.execute("depot-1", "INSERT INTO parcel VALUES (2, 0), (3, 3), (4, 1)");
-    cluster
-        .applyMigration(
-            "ALTER TABLE parcel ADD CONSTRAINT positive_weight CHECK (weight > 0), ADD UNIQUE (weight) DEFERRABLE INITIALLY DEFERRED",
-            "--allow-constraints")
-        .assertSuccess();
+    cluster.execute(
+        "depot-1",
+        "UPDATE letter SET body = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 400) n)");
+    cluster.applyMigration("CREATE INDEX ON letter (body)", "--assume-current").assertSuccess();
     cluster.healLink("depot-1");
     waitUntilBlocked("fails and will be retried");
+    cluster.runCommand("conflict", "set-aside", "--office", "depot-1").assertSuccess();
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT body FROM letter", "a");
+  }
+
+  @Test
+  void refusesToDeleteARowThatTheHeadOfficeHasAccepted() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "UPDATE parcel SET weight = 0");
+    cluster
+        .applyMigration("CREATE INDEX inverse ON parcel ((1 / weight))", "--assume-current")
+        .assertSuccess();
+    cluster.applyMigration("DROP INDEX inverse", "--assume-current").assertSuccess();
+    cluster.waitUntilValue(
+        "hub-1", "SELECT count(*) FROM rowship.migration WHERE applied_at IS NULL", 0);
+    cluster.healLink("depot-1");
+    waitUntilBlocked("fails and will be retried");
+    cluster.waitUntilValue("head", "SELECT weight FROM parcel", 0);
+    cluster
+        .runCommand("conflict", "set-aside", "--office", "depot-1")
+        .assertFailure("the head office has not rejected it");
+    cluster.execute("depot-1", "UPDATE parcel SET weight = 2");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT weight FROM parcel", "2");
+  }
+
+  /**
+   * One transaction is in one segment, like the transactions of a backlog that the shipper joins.
+   */
+  @Test
+  void keepsTheValidEditsBeforeAndAfterARejectedOne() throws Exception {
+    cluster.execute("head", "INSERT INTO account VALUES (1, 100), (2, 100)");
+    cluster.waitUntilConverged();
+    cluster.execute(
+        "depot-1",
+        """
+        UPDATE account SET balance = 60 WHERE id = 1; UPDATE account SET balance = 50 WHERE id = 1; UPDATE account SET balance = -1;
+        UPDATE account SET balance = 70 WHERE id = 2""");
+    waitUntilBlocked("amount_check");
     cluster.runCommand("conflict", "set-aside").assertSuccess();
     cluster.waitUntilConverged();
-    assertEverywhere(cluster, "SELECT id FROM parcel ORDER BY id", "1", "3");
+    assertEverywhere(cluster, "SELECT balance FROM account ORDER BY id", "50", "70");
     assertEverywhere(
         cluster,
-        "SELECT losing_row ->> 'weight' FROM rowship.conflict WHERE table_name = 'parcel' AND state = 'open' ORDER BY 1",
-        "0",
-        "1");
-    assertEverywhere(
-        cluster, "SELECT convalidated FROM pg_constraint WHERE conname = 'positive_weight'", "t");
+        "SELECT concat(row_key -> 'id', ' ', losing_row -> 'balance') FROM rowship.conflict WHERE table_name = 'account' AND state = 'open'",
+        "1 -1");
   }
 
   @Test

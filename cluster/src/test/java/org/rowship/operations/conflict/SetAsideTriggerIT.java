@@ -25,6 +25,15 @@ class SetAsideTriggerIT {
             AS 'SELECT greatest(winner.level, loser.level)'
           """);
 
+  /** The direct checks must keep rejecting rows, however long a test takes. */
+  @BeforeAll
+  static void postponeRelaxation() throws Exception {
+    for (String office : cluster.getOfficeNames()) {
+      cluster.executeAsAdmin(
+          office, "UPDATE rowship.rejection_policy SET set_aside_delay = '1 hour'");
+    }
+  }
+
   @BeforeAll
   static void addLocalRules() throws Exception {
     cluster.execute(

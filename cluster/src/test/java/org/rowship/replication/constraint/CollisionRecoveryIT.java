@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
@@ -50,6 +51,15 @@ class CollisionRecoveryIT {
           ALTER TABLE scan ENABLE REPLICA TRIGGER observe_scan
           """)
           .withPostgresSetting("timezone", "Europe/Ljubljana");
+
+  /** The direct checks must keep rejecting rows, however long a test takes. */
+  @BeforeAll
+  static void postponeRelaxation() throws Exception {
+    for (String office : cluster.getOfficeNames()) {
+      cluster.executeAsAdmin(
+          office, "UPDATE rowship.rejection_policy SET set_aside_delay = '1 hour'");
+    }
+  }
 
   private static void assertParcels(int minId, String... expectedIds) throws SQLException {
     assertEverywhere(

@@ -66,23 +66,22 @@ class MixedTypeReferenceIT {
   }
 
   @Test
-  void setsAsideOnlyThePaddedReferenceWithoutAParent() throws Exception {
+  void migrationReportsOnlyThePaddedReferenceWithoutAParent() throws Exception {
     cluster.execute(
         "head", "INSERT INTO yard VALUES ('kept'); INSERT INTO trailer VALUES (1, 'kept    ')");
     cluster.waitUntilConverged();
     cluster.cutLink("depot");
     cluster.execute("depot", "INSERT INTO trailer VALUES (2, 'gone    ')");
-    setAsideViolations("ALTER TABLE trailer ADD FOREIGN KEY (code) REFERENCES yard");
-    assertEverywhere(cluster, "SELECT id FROM trailer", "1");
-  }
-
-  private static void setAsideViolations(String migration) throws Exception {
-    cluster.applyMigration(migration, "--allow-constraints", "--assume-current").assertSuccess();
+    cluster
+        .applyMigration(
+            "ALTER TABLE trailer ADD FOREIGN KEY (code) REFERENCES yard",
+            "--allow-constraints",
+            "--assume-current")
+        .assertSuccess();
     cluster.healLink("depot");
-    Waits.waitUntilAsserted(
-        () -> assertThat(cluster.runCommand("status").stdout()).contains("violates"));
-    cluster.runCommand("conflict", "set-aside", "--office", "depot").assertSuccess();
     cluster.waitUntilConverged();
+    Waits.waitUntilAsserted(() -> assertEverywhere(cluster, ORPHAN_IDS.formatted("trailer"), "2"));
+    assertEverywhere(cluster, "SELECT id FROM trailer ORDER BY id", "1", "2");
   }
 
   @Test

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.TestCluster;
-import org.rowship.testing.Waits;
 
 /** Bulk paths write rows that are valid only with the application's time zone and search path. */
 @Timeout(300)
@@ -72,7 +71,7 @@ class ApplicationSettingsIT {
 
   @Test
   @Order(4)
-  void blockedMigrationSetsOnlyTheViolatingRowAside() throws Exception {
+  void migrationReportsOnlyTheViolatingRow() throws Exception {
     cluster.cutLink(DEPOT);
     cluster.execute(DEPOT, SET_TIME_ZONE + "INSERT INTO pickup VALUES (3, 13)");
     cluster
@@ -81,12 +80,13 @@ class ApplicationSettingsIT {
             "--allow-constraints")
         .assertSuccess();
     cluster.healLink(DEPOT);
-    Waits.waitUntilAsserted(
-        () -> {
-          cluster.runCommand("conflict", "set-aside").assertSuccess();
-          assertThat(cluster.queryStrings(DEPOT, "SELECT id FROM pickup")).doesNotContain("3");
-        });
-    assertThat(cluster.queryStrings(DEPOT, "SELECT id FROM pickup"))
-        .containsExactlyInAnyOrder("1", "2");
+    for (String office : cluster.getOfficeNames()) {
+      cluster.waitUntilValue(
+          office,
+          "SELECT string_agg(row_key ->> 'id', ' ') FROM rowship.conflict WHERE kind = 'check_violation'",
+          "3");
+      assertThat(cluster.queryStrings(office, "SELECT id FROM pickup"))
+          .containsExactlyInAnyOrder("1", "2", "3");
+    }
   }
 }

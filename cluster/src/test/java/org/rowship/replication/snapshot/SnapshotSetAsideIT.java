@@ -20,7 +20,8 @@ class SnapshotSetAsideIT {
               """
       CREATE FUNCTION is_accepted(amount int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
         AS 'BEGIN IF amount < 0 THEN RETURN rowship.get_office_id() = 1; END IF; RETURN true; END';
-      CREATE TABLE item (id int PRIMARY KEY, amount int CHECK (public.is_accepted(amount)))
+      CREATE DOMAIN item_amount AS int CHECK (public.is_accepted(VALUE));
+      CREATE TABLE item (id int PRIMARY KEY, amount item_amount)
       """)
           .withSeed("INSERT INTO item SELECT generate_series(1, 1000), 0");
 

@@ -1,8 +1,10 @@
 package org.rowship.app.agent;
 
 import java.sql.SQLException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.rowship.replication.apply.Applier;
+import org.rowship.replication.constraint.CheckRelaxer;
 import org.rowship.replication.constraint.ConstraintMonitor;
 import org.rowship.replication.constraint.Constraints;
 import org.rowship.storage.log.ChannelStatus;
@@ -36,6 +38,12 @@ final class ApplyWiring {
   void start() {
     office.tasks.start("applier", applier::run);
     office.tasks.start("constraints", () -> constraintMonitor.run(office.pool));
+  }
+
+  /** See {@link CheckRelaxer#run}. */
+  void startRelaxer(BooleanSupplier hasWaitingRows) {
+    office.tasks.start(
+        "check-relaxer", () -> constraints.getRelaxer().run(office.pool, hasWaitingRows));
   }
 
   Stream<ChannelStatus> getFailures() {

@@ -27,8 +27,8 @@ final class ConflictWiring {
   static void startSetAside(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
     SetAsideService service =
         new SetAsideService(
-            office.officeId, office.database, engine.getApplier(), engine::createDryRuns);
-    office.tasks.register(service.registerEndpoints(rpc, admin));
+            engine, rpc, office.database, engine.getApplier(), engine::createDryRuns);
+    office.tasks.register(service.registerEndpoints(admin));
     office.tasks.startPeriodic(
         "set-aside",
         AutomaticSetAside.INTERVAL,

@@ -146,6 +146,7 @@ final class Engine implements Replication {
     }
     initialVersionVector = office.log.getLogged();
     apply.start();
+    apply.startRelaxer(this::hasWaitingRows);
     LinkManager manager =
         new LinkManager(
             getLinkConfig(office.directory),
@@ -285,6 +286,13 @@ final class Engine implements Replication {
                 ? Stream.ofNullable(snapshots.receiver.createDryRun())
                 : Stream.empty())
         .toList();
+  }
+
+  private boolean hasWaitingRows() {
+    return !hasRows()
+        || !getBlockedChannels().isEmpty()
+        || !getLargeTransactions().isEmpty()
+        || getPeerStatuses().stream().anyMatch(peer -> peer.snapshotTransfer() != null);
   }
 
   Applier getApplier() {

@@ -40,7 +40,7 @@ final class SchemaApplyCommand implements Callable<Integer> {
   @Option(
       names = "--allow-constraints",
       description =
-          "Accepts CHECK and NOT NULL on existing columns. A violating row that an office has already saved delays its changes by about a minute, and becomes a conflict.")
+          "Accepts CHECK and NOT NULL on existing columns. A violating row that an office has already saved stays in its table, as an open conflict.")
   private boolean allowsConstraints;
 
   @Option(

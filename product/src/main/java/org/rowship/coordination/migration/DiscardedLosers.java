@@ -32,7 +32,7 @@ final class DiscardedLosers {
   private static final String DROPPED_VALUES =
       """
       SELECT jsonb_object_agg(v.key, value) FROM jsonb_each(losing_row) v
-      WHERE (v.key = ANY (?) OR v.key LIKE '% (dropped by migration %)') AND value <> 'null' AND kind <> 'foreign_key_violation'
+      WHERE (v.key = ANY (?) OR v.key LIKE '% (dropped by migration %)') AND value <> 'null' AND NOT rowship.is_row_violation(kind)
       """;
 
   private DiscardedLosers() {}

@@ -27,7 +27,8 @@ import org.rowship.storage.catalog.SchemaVersionStep;
  * @param addedTableDigests see {@link AddedTables}; null if an office before format 3 issued or
  *     relayed the migration
  * @param newPartitions null in the same case
- * @param constraintEffects by table ID; null if an office before format 4 issued or relayed it
+ * @param constraintEffects by table ID; null if an office before format 4 issued or relayed it, or
+ *     if it can add checks at an office of format 4
  */
 public record Migration(
     int version,

@@ -60,6 +60,9 @@ public final class MigrationService {
   /** Whether the last attempt that got its locks failed for rows that a change can correct. */
   private boolean hasViolatingRows;
 
+  /** Whether those rows have violated a constraint, and not raised an error of another kind. */
+  private boolean hasConstraintViolation;
+
   /** Asks all active offices which changes they have. */
   @FunctionalInterface
   public interface LossProbe {
@@ -138,18 +141,22 @@ public final class MigrationService {
         pool.call(connection -> MigrationStore.readMigration(connection, version));
     String name = "migration " + version + " (" + migration.change().description() + ")";
     awaitIndexBuilds(migration, name);
-    if (migration.addsConstraints() || !migration.change().removedTables().isEmpty()) {
-      awaitEarlierChanges(migration, name);
-    }
+    boolean hasEarlierChanges =
+        (migration.addsConstraints() || !migration.change().removedTables().isEmpty())
+            && awaitEarlierChanges(migration, name);
     firstRunProof.awaitProof(pool, migration);
     List<Table> outdatedTables = fetchRemovedRows(migration);
     Retries retries = new Retries(name);
     Attempt attempt =
         (connection, transaction) ->
             transaction.replayMigration(
-                migration, mustDeferConstraints(connection), firstRunProof, outdatedTables);
+                migration, choosePolicy(connection), firstRunProof, outdatedTables);
     while (!retries.tryAttempt(attempt)) {
       retries.waitForRetry();
+      if (hasConstraintViolation && !hasEarlierChanges) {
+        // Those changes can correct the rows, which then need no conflict and no copy of the table.
+        hasEarlierChanges = awaitEarlierChanges(migration, name);
+      }
     }
   }
 
@@ -208,8 +215,8 @@ public final class MigrationService {
     Retries retries = new Retries("the creation of the migrations' constraints");
     Attempt attempt =
         (connection, transaction) -> {
-          DeferredConstraints.createConstraints(connection);
-          transaction.finishChange();
+          transaction.createDeferredConstraints(
+              hasConstraintViolation ? ViolationPolicy.ADMIT : ViolationPolicy.FAIL);
           MigrationStore.clearFailure(connection);
         };
     while (pool.call(MigrationStore::readPendingVersion) == 0) {
@@ -223,9 +230,13 @@ public final class MigrationService {
     }
   }
 
-  private boolean mustDeferConstraints(Connection connection) throws SQLException {
-    return !DeferredConstraints.readTableIds(connection).isEmpty()
-        || (hasViolatingRows && awaitsSnapshot() && PendingMigrations.hasColumnChanges(connection));
+  private ViolationPolicy choosePolicy(Connection connection) throws SQLException {
+    boolean awaitsSnapshot = awaitsSnapshot();
+    if (!DeferredConstraints.readTableIds(connection).isEmpty()
+        || (hasViolatingRows && awaitsSnapshot && PendingMigrations.hasColumnChanges(connection))) {
+      return ViolationPolicy.DEFER;
+    }
+    return hasConstraintViolation && !awaitsSnapshot ? ViolationPolicy.ADMIT : ViolationPolicy.FAIL;
   }
 
   /** The attempts at one migration. */
@@ -238,6 +249,7 @@ public final class MigrationService {
     Retries(String name) {
       this.name = name;
       hasViolatingRows = false;
+      hasConstraintViolation = false;
     }
 
     boolean tryAttempt(Attempt attempt) throws SQLException, InterruptedException {
@@ -286,6 +298,7 @@ public final class MigrationService {
       boolean isViolation = ViolatingRows.isViolation(failure);
       if (!lacksLocks) {
         hasViolatingRows = isViolation;
+        hasConstraintViolation = SqlStates.hasState(failure, "23.*");
         String remedy =
             isViolation
                 ? "; correct the rows at this office, or run 'rowship conflict set-aside' there"
@@ -312,9 +325,10 @@ public final class MigrationService {
    * An earlier change can violate a new constraint, although the head office's rows no longer did,
    * and is dropped once its table is removed. A first copy or the parent's snapshot has only the
    * later rows, and is merged after an attempt at the migration: see {@link PendingMigrations}. A
-   * child's snapshot need not replace the earlier changes.
+   * child's snapshot need not replace the earlier changes. Returns false if a snapshot has ended
+   * the wait.
    */
-  private void awaitEarlierChanges(Migration migration, String name)
+  private boolean awaitEarlierChanges(Migration migration, String name)
       throws SQLException, InterruptedException {
     VersionVector awaited = migration.headVersionVector();
     long previousCount = 0;
@@ -326,7 +340,7 @@ public final class MigrationService {
         && sinceProgress.elapsed().compareTo(STALL_TIMEOUT) < 0) {
       long missingCount = awaited.subtract(replication.getAppliedVersionVector()).getCount();
       if (missingCount == 0) {
-        return;
+        return true;
       } else if (previousCount == 0) {
         LOG.info("{} waits for up to {} earlier changes", name, missingCount);
       } else if (sinceStart.elapsed().compareTo(REPORT_DELAY) > 0) {
@@ -345,6 +359,7 @@ public final class MigrationService {
       previousCount = missingCount;
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
+    return sinceProgress.elapsed().compareTo(STALL_TIMEOUT) >= 0;
   }
 
   /**

@@ -35,6 +35,7 @@ import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.IndexFunctions;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
+import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.catalog.SchemaVersionHistory;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.SequenceModes;
@@ -71,7 +72,7 @@ final class MigrationTransaction {
       List<String> notices,
       List<SchemaVersionStep> steps,
       VersionVector seen,
-      Map<Integer, ConstraintNames.Effect> constraintEffects) {}
+      @Nullable Map<Integer, ConstraintNames.Effect> constraintEffects) {}
 
   MigrationTransaction(Connection connection, int officeId, LockBackoff backoff)
       throws SQLException {
@@ -99,13 +100,12 @@ final class MigrationTransaction {
   }
 
   /**
-   * Runs a migration that the head office has committed. With {@code defersConstraints}, rows that
-   * violate its constraints stay, and those become {@link DeferredConstraints}. For {@code
-   * outdatedTables}, see {@link RemovedRows}.
+   * Runs a migration that the head office has committed. For {@code outdatedTables}, see {@link
+   * RemovedRows}.
    */
   void replayMigration(
       Migration migration,
-      boolean defersConstraints,
+      ViolationPolicy policy,
       FirstRunProof firstRunProof,
       List<Table> outdatedTables)
       throws SQLException {
@@ -121,10 +121,14 @@ final class MigrationTransaction {
       IndexBuilds.insertBuild(connection, migration);
     } else if (migration.change().script().isEmpty()) {
       reproduction.run(copies);
-    } else if (defersConstraints) {
-      copies = TableCopy.runOnEmptiedTables(connection, catalog, "", List.of(), reproduction);
+    } else if (policy != ViolationPolicy.FAIL) {
+      copies =
+          TableCopy.runOnEmptiedTables(
+              connection, catalog, migration.change().script(), List.of(), reproduction);
     } else {
-      copies = TableCopy.runOnEmptiedDefaultPartitions(connection, catalog, reproduction);
+      copies =
+          TableCopy.runOnEmptiedDefaultPartitions(
+              connection, catalog, migration.change().script(), reproduction);
     }
     for (Table table : addedTables) {
       if (!LocalState.hasRows(connection)) {
@@ -139,12 +143,13 @@ final class MigrationTransaction {
         TableInstaller.publishRows(connection, table.schemaVersion());
       }
     }
-    DeferredConstraints.deferConstraints(connection, copies, migration.version());
+    if (policy == ViolationPolicy.DEFER) {
+      DeferredConstraints.deferConstraints(connection, copies, migration.version());
+    } else {
+      admitRows(copies, true);
+    }
     for (SchemaVersionStep step : migration.steps()) {
       AddedColumns.correctValues(connection, step);
-    }
-    if (!defersConstraints && !copies.isEmpty()) {
-      DeferredConstraints.createConstraints(connection);
     }
     if (!copies.isEmpty()) {
       MovedRowGuard.installChecks(connection);
@@ -156,6 +161,24 @@ final class MigrationTransaction {
     DiscardedValues.recordDiscardedColumns(connection, migration, catalog);
     finishChange();
     MigrationStore.markApplied(connection, migration.version());
+  }
+
+  /** Creates the {@link DeferredConstraints}. {@code policy} is not {@code DEFER}. */
+  void createDeferredConstraints(ViolationPolicy policy) throws SQLException {
+    if (policy == ViolationPolicy.ADMIT) {
+      admitRows(
+          TableCopy.runOnEmptiedTables(connection, catalog, "", List.of(), copies -> {}), true);
+    } else {
+      DeferredConstraints.createConstraints(connection);
+    }
+    finishChange();
+  }
+
+  private static void admitRows(List<TableCopy> copies, boolean evictsDuplicates)
+      throws SQLException {
+    for (TableCopy copy : copies) {
+      copy.admitRows(evictsDuplicates);
+    }
   }
 
   /**
@@ -173,6 +196,12 @@ final class MigrationTransaction {
       throws SQLException {
     TokenConditions conditions = new TokenConditions(connection);
     detachPartition(request, version, null);
+    List<TableCopy> copies =
+        TableCopy.takeViolatingRows(
+            connection, catalog, activation == null ? request.script() : "");
+    for (TableCopy copy : copies) {
+      copy.setWritesRefused(true);
+    }
     SchemaChange executed = activation == null ? request : request.withScript(activation);
     AtomicReference<ScriptChecks.Result> result =
         new AtomicReference<>(new ScriptChecks.Result("", List.of()));
@@ -188,6 +217,13 @@ final class MigrationTransaction {
     VersionVector seen = VisibleVersionVector.readVersionVector(connection);
     List<SchemaVersionStep> steps =
         adaptTables(definitions, change, version, migrationId, allowsConstraints, null);
+    for (TableCopy copy : copies) {
+      copy.setWritesRefused(false);
+    }
+    admitRows(copies, false);
+    if (!copies.isEmpty()) {
+      MaterializedViews.refreshViews(connection, true);
+    }
     for (SchemaVersionStep step : steps) {
       AddedColumns.correctValues(connection, step);
     }
@@ -195,7 +231,11 @@ final class MigrationTransaction {
     for (Table table : addedTables) {
       TableInstaller.publishRows(connection, table.schemaVersion());
     }
-    return new Effect(change, accepted.notices(), steps, seen, constraintEffects);
+    // Format 4 deletes its own rows that violate a new check, and counts on the head office to have
+    // replaced them. Without the effects, it first asks the head office, which refuses.
+    boolean omitsEffects = allowsConstraints && OfficeReleases.hasActiveOffice(connection, 4);
+    return new Effect(
+        change, accepted.notices(), steps, seen, omitsEffects ? null : constraintEffects);
   }
 
   /** Completes a migration of the {@link IndexBuilds}. {@code activation} names its built index. */

@@ -10,11 +10,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.replication.constraint.DuplicateAdmission;
+import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.DdlGuard;
+import org.rowship.storage.catalog.RelaxedChecks;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableReader;
 
@@ -33,13 +38,13 @@ final class TableCopy {
 
   private static final String INSERT =
       """
-      SELECT format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM ', t.relation, string_agg(quote_ident(a.attname), ', '),
+      SELECT format('(%s) OVERRIDING SYSTEM VALUE SELECT %s FROM ', string_agg(quote_ident(a.attname), ', '),
         string_agg(CASE WHEN c.atttypid = 'text'::regtype THEN rowship.get_literal_sql(c.attname, format_type(a.atttypid, a.atttypmod))
           ELSE format('(%s)::%s', coalesce(c.attname::text, m.first_default, 'NULL'), format_type(a.atttypid, a.atttypmod)) END, ', '))
       FROM rowship.replicated_table t JOIN pg_attribute a ON a.attrelid = t.relation
         LEFT JOIN pg_attribute c ON c.attrelid = ?::regclass AND c.attname = 'c' || a.attnum
         LEFT JOIN rowship.migration_column m ON m.relation = a.attrelid AND m.column_number = a.attnum
-      WHERE t.table_id = ? AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = '' GROUP BY t.relation
+      WHERE t.table_id = ? AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
       """;
 
   private static final String REPLICA_TRIGGERS =
@@ -49,6 +54,13 @@ final class TableCopy {
       FROM rowship.replicated_table, rowship.get_table_tree(relation) member JOIN pg_trigger ON tgrelid = member
       WHERE table_id = ? AND tgenabled IN ('A', 'R')
       """;
+
+  private static final String CREATE_WRITE_GUARD =
+      "CREATE TRIGGER rowship_copy_guard BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION rowship.refuse_statement('a migration runs at every office, so it must not write rows of a replicated table')";
+  private static final String DROP_WRITE_GUARD = "DROP TRIGGER IF EXISTS rowship_copy_guard ON %s";
+
+  /** Each guess repeats the script. */
+  private static final int MAX_GUESS_COUNT = 8;
 
   private final Connection connection;
   private final int tableId;
@@ -65,7 +77,7 @@ final class TableCopy {
   /** A replicated table or one of its partitions. */
   private record Source(int tableId, String relationName) {}
 
-  private TableCopy(Connection connection, Table table, String orderClause) throws SQLException {
+  private TableCopy(Connection connection, Table table) throws SQLException {
     this.connection = connection;
     tableId = table.id();
     name = "pg_temp.copy_" + tableId;
@@ -73,9 +85,8 @@ final class TableCopy {
         Sql.queryStrings(
             connection, "SELECT id FROM rowship.list_constraints(?::regclass)", table.name());
     selectClause =
-        "SELECT row_number() OVER (%s), %s AS key_image, %s"
+        "SELECT %s AS key_image, %s"
             .formatted(
-                orderClause,
                 table.schemaVersion().getKeyImage("t"),
                 Sql.queryString(connection, COPIED_COLUMNS, table.name()));
     Sql.execute(
@@ -86,18 +97,19 @@ final class TableCopy {
 
   /**
    * Creates the deferred constraints and runs {@code attempt}. Each table whose rows make that fail
-   * is emptied for the next attempt. {@code orderClause} numbers the rows of the alias {@code t}.
+   * loses those rows for the next attempt, or else all. It starts with {@link #takeViolatingRows}
+   * for {@code script}.
    *
    * @param suspectIds the tables to empty after a violation that names none, as a division by zero
    */
   static List<TableCopy> runOnEmptiedTables(
       Connection connection,
       Catalog catalog,
-      String orderClause,
+      String script,
       List<Integer> suspectIds,
       Attempt attempt)
       throws SQLException {
-    return runOnEmptiedRelations(connection, catalog, orderClause, suspectIds, true, attempt);
+    return runOnEmptiedRelations(connection, catalog, script, suspectIds, true, attempt);
   }
 
   /**
@@ -105,29 +117,27 @@ final class TableCopy {
    * partition, and the tables that then fail without those rows.
    */
   static List<TableCopy> runOnEmptiedDefaultPartitions(
-      Connection connection, Catalog catalog, Attempt attempt) throws SQLException {
-    return runOnEmptiedRelations(connection, catalog, "", List.of(), false, attempt);
+      Connection connection, Catalog catalog, String script, Attempt attempt) throws SQLException {
+    return runOnEmptiedRelations(connection, catalog, script, List.of(), false, attempt);
   }
 
   private static List<TableCopy> runOnEmptiedRelations(
       Connection connection,
       Catalog catalog,
-      String orderClause,
+      String script,
       List<Integer> suspectIds,
       boolean emptiesAnyTable,
       Attempt attempt)
       throws SQLException {
     Map<Integer, TableCopy> copies = new LinkedHashMap<>();
+    takeViolatingRows(connection, catalog, script).forEach(copy -> copies.put(copy.tableId, copy));
     Set<Source> emptiedSources = new HashSet<>();
     List<Source> sources = listSources(catalog, DeferredConstraints.readTableIds(connection));
+    int guessCount = 0;
     while (true) {
       for (Source source : sources) {
-        TableCopy copy = copies.get(source.tableId());
-        if (copy == null) {
-          copy = new TableCopy(connection, catalog.getTable(source.tableId()), orderClause);
-          copies.put(source.tableId(), copy);
-        }
-        copy.takeRows(source.relationName());
+        getOrCreateCopy(connection, catalog.getTable(source.tableId()), copies)
+            .takeRows(source.relationName(), "true");
         emptiedSources.add(source);
       }
       Savepoint start = connection.setSavepoint();
@@ -146,6 +156,13 @@ final class TableCopy {
             || !(emptiesAnyTable || emptiesPartition || !copies.isEmpty())) {
           throw e;
         }
+        if (sources.size() == 1
+            && !isPartitionViolation(e)
+            && guessCount++ < MAX_GUESS_COUNT
+            && getOrCreateCopy(connection, catalog.getTable(sources.get(0).tableId()), copies)
+                .tryTakeSuspectRows(script, e)) {
+          sources = List.of();
+        }
       }
     }
   }
@@ -159,18 +176,97 @@ final class TableCopy {
     return sources;
   }
 
-  private void takeRows(String relationName) throws SQLException {
+  private static TableCopy getOrCreateCopy(
+      Connection connection, Table table, Map<Integer, TableCopy> copies) throws SQLException {
+    TableCopy copy = copies.get(table.id());
+    if (copy == null) {
+      copy = new TableCopy(connection, table);
+      copies.put(table.id(), copy);
+    }
+    return copy;
+  }
+
+  /**
+   * Restores the {@link RelaxedChecks} of the tables that {@code script} names, and takes the rows
+   * that violate them. The script then finds the same constraints at each office.
+   */
+  static List<TableCopy> takeViolatingRows(Connection connection, Catalog catalog, String script)
+      throws SQLException {
+    Map<Integer, TableCopy> copies = new LinkedHashMap<>();
+    List<RelaxedChecks.Check> checks = RelaxedChecks.readChecks(connection);
+    List<Integer> tableIds =
+        checks.isEmpty() ? List.of() : AlteredTables.predictIds(connection, script);
+    for (RelaxedChecks.Check check : checks) {
+      if (tableIds.contains(check.tableId())) {
+        TableCopy copy = getOrCreateCopy(connection, catalog.getTable(check.tableId()), copies);
+        copy.takeSelectedRows(check.selectViolations("tableoid, ctid"));
+        ApplicationSettings.executeScript(connection, check.restoreStatement());
+      }
+    }
+    return List.copyOf(copies.values());
+  }
+
+  /** Takes the rows that {@link ViolationQueries} finds, and returns whether there were any. */
+  private boolean tryTakeSuspectRows(String script, SQLException failure) throws SQLException {
+    boolean hasTakenRows = false;
+    for (String query :
+        ViolationQueries.guessQueries(connection, readCurrentTable().name(), script, failure)) {
+      Savepoint start = connection.setSavepoint();
+      try {
+        hasTakenRows |= takeSelectedRows(query);
+      } catch (SQLException e) {
+        if (SqlStates.isLockFailure(e)) {
+          throw e;
+        }
+        connection.rollback(start);
+      }
+      connection.releaseSavepoint(start);
+    }
+    return hasTakenRows;
+  }
+
+  /**
+   * {@code query} selects {@code tableoid} and {@code ctid}. Returns whether it has found a row.
+   */
+  private boolean takeSelectedRows(String query) throws SQLException {
+    String searchPath = Sql.queryString(connection, "SELECT current_setting('search_path')");
+    // The query needs the application's settings, and the copy needs the agent's.
+    ApplicationSettings.executeScript(
+        connection,
+        "SELECT set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), ''), 'public'), true); CREATE TEMP TABLE violating_row (relation_oid, row_id) AS "
+            + query);
+    Sql.call(connection, "SELECT pg_catalog.set_config('search_path', ?, true)", searchPath);
+    boolean hasRows = Sql.queryBoolean(connection, "SELECT EXISTS (TABLE pg_temp.violating_row)");
+    takeRows(
+        readCurrentTable().name(),
+        "t.ctid = ANY (ARRAY(SELECT row_id FROM pg_temp.violating_row)) AND (t.tableoid, t.ctid) IN (TABLE pg_temp.violating_row)");
+    Sql.execute(connection, "DROP TABLE pg_temp.violating_row");
+    return hasRows;
+  }
+
+  private void takeRows(String relationName, String condition) throws SQLException {
     String script =
-        "INSERT INTO %1$s %2$s FROM %3$s t; DELETE FROM %3$s"
-            .formatted(name, selectClause, relationName);
+        "INSERT INTO %1$s %2$s FROM %3$s t WHERE %4$s; DELETE FROM %3$s t WHERE %4$s"
+            .formatted(name, selectClause, relationName, condition);
     runWithoutTriggers(() -> Sql.execute(connection, script));
+  }
+
+  /**
+   * Adds or drops triggers that refuse each write of the table. A script's writes are otherwise
+   * known by a lock, which this copy has taken too.
+   */
+  void setWritesRefused(boolean isRefused) throws SQLException {
+    for (String member : DdlGuard.getTableTree(connection, readCurrentTable().name())) {
+      Sql.execute(
+          connection, (isRefused ? CREATE_WRITE_GUARD : DROP_WRITE_GUARD).formatted(member));
+    }
   }
 
   Table readCurrentTable() throws SQLException {
     return TableReader.readTable(connection, tableId);
   }
 
-  /** Returns the temporary table, which has the columns row_number and key_image. */
+  /** Returns the temporary table, which has the column key_image. */
   String getName() {
     return name;
   }
@@ -182,11 +278,50 @@ final class TableCopy {
 
   /** Returns the statement that puts the rows back, converted to the table's current columns. */
   String buildInsert() throws SQLException {
-    return Sql.queryString(connection, INSERT, name, tableId) + name;
+    return readInsertBuilder().apply(readCurrentTable().name());
   }
 
+  private UnaryOperator<String> readInsertBuilder() throws SQLException {
+    String source = Sql.queryString(connection, INSERT, name, tableId) + name;
+    return tableName -> "INSERT INTO " + tableName + " " + source;
+  }
+
+  /** Puts the rows back, and relaxes each check that one of them violates. */
   void restoreRows() throws SQLException {
-    runWithoutTriggers(() -> ApplicationSettings.executeScript(connection, buildInsert()));
+    runWithoutTriggers(
+        () ->
+            RelaxedChecks.runRelaxing(
+                connection, () -> ApplicationSettings.executeScript(connection, buildInsert())));
+  }
+
+  /**
+   * Like {@link #restoreRows}, and has the violations reported. Rows that collide are evicted if
+   * {@code evictsDuplicates}, and are otherwise an error.
+   */
+  void admitRows(boolean evictsDuplicates) throws SQLException {
+    DuplicateAdmission admission = new DuplicateAdmission(connection, readCurrentTable());
+    if (!evictsDuplicates) {
+      restoreRows();
+    } else if (admission.hasDeferrableIndex() || !tryRestoreRows()) {
+      UnaryOperator<String> insertBuilder = readInsertBuilder();
+      runWithoutTriggers(() -> admission.insertRows(insertBuilder));
+    }
+    ShadowConstraints.queueOrphanChecks(connection, id -> id == tableId);
+  }
+
+  /** Returns false if rows collide. */
+  private boolean tryRestoreRows() throws SQLException {
+    Savepoint start = connection.setSavepoint();
+    try {
+      restoreRows();
+      return true;
+    } catch (SQLException e) {
+      if (!ShadowConstraints.isCollision(e)) {
+        throw e;
+      }
+      connection.rollback(start);
+      return false;
+    }
   }
 
   /** Undoes {@link #restoreRows}. */

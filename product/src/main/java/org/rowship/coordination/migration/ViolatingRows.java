@@ -14,44 +14,25 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.LockBackoff;
+import org.rowship.storage.catalog.RelaxedChecks;
 import org.rowship.storage.catalog.SchemaVersion;
-import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.log.VersionVectorStore;
 import org.rowship.storage.store.StoredChanges;
 
 /**
- * Finds the rows that block a migration. It runs the script on emptied tables and inserts the rows
- * again, so that PostgreSQL judges each kind of constraint, and then rolls back.
+ * Finds the rows that block a migration because their table could not hold them, as in a domain, an
+ * index or a generated column. It runs the script on emptied tables and inserts the rows again, so
+ * that PostgreSQL judges them, and then rolls back.
  */
 public final class ViolatingRows {
   private static final int BATCH_ROW_COUNT = 4096;
 
   /** The blocked migration's own attempts take the same locks. */
   private static final int MAX_ATTEMPT_COUNT = 8;
-
-  /** The replica role skips foreign key checks, so this returns a condition for each new key. */
-  private static final String ORPHAN_CONDITIONS =
-      """
-      SELECT format('%s AND NOT EXISTS (SELECT FROM %s p WHERE %s)',
-        format(CASE confmatchtype WHEN 'f' THEN 'num_nonnulls(%s) > 0' ELSE 'num_nulls(%s) = 0' END, string_agg(format('t.%I', a.attname), ', ')),
-        confrelid::regclass, string_agg(format('p.%I%s OPERATOR(%s.%s) t.%I%s', p.attname, rowship.format_operand_cast(oprleft, p.atttypid),
-          oprnamespace::regnamespace, oprname, a.attname, rowship.format_operand_cast(oprright, a.atttypid)), ' AND '))
-      FROM pg_constraint k, unnest(conkey, confkey, conpfeqop) n (own, referenced, operator_id), pg_attribute a, pg_attribute p, pg_operator o
-      WHERE conrelid = ?::regclass AND contype = 'f' AND convalidated AND conparentid = 0 AND k.oid::text <> ALL (?)
-        AND (a.attrelid, a.attnum) = (conrelid, own) AND (p.attrelid, p.attnum) = (confrelid, referenced) AND o.oid = operator_id
-      GROUP BY k.oid
-      """;
-
-  /** The replica role skips deferrable constraints too, so each new one gets an immediate copy. */
-  private static final String IMMEDIATE_CONSTRAINTS =
-      """
-      SELECT format('ALTER TABLE %s ADD %s', conrelid::regclass, regexp_replace(pg_get_constraintdef(oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', ''))
-      FROM pg_constraint WHERE conrelid IN (SELECT rowship.get_table_tree(?::regclass))
-        AND contype IN ('u', 'x') AND condeferrable AND conparentid = 0 AND oid::text <> ALL (?)
-      """;
 
   private final Connection connection;
   private final ListMultimap<Integer, byte[]> keysByTableId = ArrayListMultimap.create();
@@ -61,10 +42,9 @@ public final class ViolatingRows {
   }
 
   /**
-   * Returns the rows that block the next migration, without their values, or none if no rows do. Of
-   * rows that collide, the one that the head office had stays, or else the oldest. {@code
-   * connection} must be in auto-commit mode. The violating tables are locked while their rows are
-   * copied twice.
+   * Returns the rows that block the next migration, without their values, or none if no rows do.
+   * {@code connection} must be in auto-commit mode. The violating tables are locked while their
+   * rows are copied twice.
    */
   public static List<Change> findRows(Connection connection, int officeId)
       throws SQLException, InterruptedException {
@@ -91,6 +71,11 @@ public final class ViolatingRows {
     }
   }
 
+  /** Returns whether {@link #findRows} returns duplicates, which every other office evicts. */
+  public static boolean hasIndexDuplicates(Connection connection) throws SQLException {
+    return IndexBuilds.findBuildWithDuplicates(connection).isPresent();
+  }
+
   private static List<Change> findRowsOnce(Connection connection, int officeId, LockBackoff backoff)
       throws SQLException {
     if (!isMigrationBlocked(connection)) {
@@ -114,10 +99,7 @@ public final class ViolatingRows {
       // The head office has corrected each violating row that it had seen. That can still arrive.
       filter =
           VersionVectorStore.APPLIED.read(connection).containsAll(headVector) ? "true" : isUnseen;
-      finder.findKeys(
-          catalog,
-          version == 0 ? null : migration,
-          "ORDER BY (%s) IS TRUE, t._edited_at".formatted(isUnseen));
+      finder.findKeys(catalog, version == 0 ? null : migration);
     } finally {
       connection.rollback();
       connection.setAutoCommit(true);
@@ -144,17 +126,18 @@ public final class ViolatingRows {
         || SqlStates.isRaisedByApplication(failure);
   }
 
-  private void findKeys(Catalog catalog, @Nullable Migration migration, String orderClause)
-      throws SQLException {
+  private void findKeys(Catalog catalog, @Nullable Migration migration) throws SQLException {
     String script = migration == null ? "" : migration.change().script();
-    Sql.execute(connection, "SET LOCAL rowship.keeps_validation = on");
     List<TableCopy> copies =
         TableCopy.runOnEmptiedTables(
             connection,
             catalog,
-            orderClause,
+            script,
             migration == null ? List.of() : AlteredTables.predictIds(connection, script),
             currentCopies -> {
+              for (TableCopy copy : currentCopies) {
+                discardDeletedRows(copy);
+              }
               if (migration != null && !script.isEmpty()) {
                 ConstraintNames.prepareNames(connection, catalog, migration);
                 ScriptRunner.runScript(connection, migration.change(), currentCopies);
@@ -163,19 +146,23 @@ public final class ViolatingRows {
     for (TableCopy copy : copies) {
       copy.runWithoutTriggers(() -> insertValidRows(copy));
     }
-    // A removed orphan can be the parent of other rows.
-    for (int keyCount = -1; keyCount < keysByTableId.size(); ) {
-      keyCount = keysByTableId.size();
-      for (TableCopy copy : copies) {
-        copy.runWithoutTriggers(() -> removeOrphans(copy));
-      }
-    }
+  }
+
+  /**
+   * An index build reads the rows that its own transaction has deleted, but a rewrite omits them.
+   */
+  private void discardDeletedRows(TableCopy copy) throws SQLException {
+    String script =
+        "ALTER TABLE %1$s ADD rowship_rewrite float8 DEFAULT random(); ALTER TABLE %1$s DROP rowship_rewrite"
+            .formatted(copy.readCurrentTable().name());
+    copy.runWithoutTriggers(() -> ApplicationSettings.executeScript(connection, script));
   }
 
   private void insertValidRows(TableCopy copy) throws SQLException {
-    Sql.executeGenerated(
-        connection, IMMEDIATE_CONSTRAINTS, copy.readCurrentTable().name(), copy.getConstraintIds());
-    Sql.execute(connection, "CREATE INDEX ON " + copy.getName() + " (row_number)");
+    Sql.execute(
+        connection,
+        "ALTER TABLE %s ADD row_number bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY"
+            .formatted(copy.getName()));
     long rowCount = Sql.queryLong(connection, "SELECT count(*) FROM " + copy.getName());
     String insert = copy.buildInsert();
     List<Long> rejected = new ArrayList<>();
@@ -195,38 +182,22 @@ public final class ViolatingRows {
             (Object) Longs.toArray(rejected)));
   }
 
-  /** Bisects a range of row numbers that fails. */
+  /** Bisects a range of row numbers that fails. A collision is an eviction, and no rejection. */
   private void insertRange(String insert, long first, long last, List<Long> rejected)
       throws SQLException {
+    String statement = "%s WHERE row_number BETWEEN %s AND %s".formatted(insert, first, last);
     try {
-      Sql.execute(
-          connection,
-          "SAVEPOINT batch; %s WHERE row_number BETWEEN %s AND %s; RELEASE batch"
-              .formatted(insert, first, last));
+      RelaxedChecks.runRelaxing(connection, () -> Sql.execute(connection, statement));
     } catch (SQLException e) {
       if (!isViolation(e)) {
         throw e;
-      }
-      Sql.execute(connection, "ROLLBACK TO batch; RELEASE batch");
-      if (first == last) {
-        rejected.add(first);
-      } else {
+      } else if (first < last) {
         long middle = (first + last) / 2;
         insertRange(insert, first, middle, rejected);
         insertRange(insert, middle + 1, last, rejected);
+      } else if (!ShadowConstraints.isCollision(e)) {
+        rejected.add(first);
       }
-    }
-  }
-
-  private void removeOrphans(TableCopy copy) throws SQLException {
-    Table table = copy.readCurrentTable();
-    for (String orphanCondition :
-        Sql.queryStrings(connection, ORPHAN_CONDITIONS, table.name(), copy.getConstraintIds())) {
-      String delete =
-          "DELETE FROM %s t WHERE %s RETURNING %s"
-              .formatted(table.name(), orphanCondition, table.schemaVersion().getKeyImage("t"));
-      List<byte[]> keys = Sql.query(connection, delete, row -> row.getBytes(1));
-      keysByTableId.putAll(table.id(), keys);
     }
   }
 

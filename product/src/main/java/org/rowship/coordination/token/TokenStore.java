@@ -184,6 +184,7 @@ final class TokenStore implements AutoCloseable {
     }
     if (!SqlStates.isLockFailure(failure)) {
       errorCount++;
+      context.applier().recordWriteFailure(failure);
       failures.logError(table.name(), failure);
     }
   }

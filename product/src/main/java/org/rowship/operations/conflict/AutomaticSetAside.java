@@ -1,14 +1,13 @@
 package org.rowship.operations.conflict;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.rowship.core.conflict.SetAsideSchedule;
 import org.rowship.platform.database.ConnectionPool;
-import org.rowship.platform.database.Sql;
 import org.rowship.replication.apply.WriterCheck;
+import org.rowship.replication.constraint.RejectionPolicy;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.log.ChannelStatus;
 import org.slf4j.Logger;
@@ -41,8 +40,7 @@ public final class AutomaticSetAside {
         blockageIds.put(status.officeId(), status.blockedAt().toEpochMilli());
       }
     }
-    Duration delay =
-        blockageIds.isEmpty() ? Duration.ZERO : pool.call(AutomaticSetAside::readDelay);
+    Duration delay = blockageIds.isEmpty() ? Duration.ZERO : pool.call(RejectionPolicy::readDelay);
     for (int sourceId :
         schedule.findDueSources(
             blockageIds, delay, replication.isHeadOffice(), System.nanoTime())) {
@@ -66,12 +64,5 @@ public final class AutomaticSetAside {
       LOG.warn("setting rejected rows aside failed, and will be repeated: {}", e.getMessage());
       return false;
     }
-  }
-
-  private static Duration readDelay(Connection connection) throws SQLException {
-    return Duration.ofSeconds(
-        Sql.queryLong(
-            connection,
-            "SELECT extract(epoch FROM set_aside_delay)::bigint FROM rowship.rejection_policy"));
   }
 }

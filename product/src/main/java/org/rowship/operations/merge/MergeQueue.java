@@ -37,7 +37,8 @@ record MergeQueue(Connection connection) {
    * retired before its losers are merged, so only its late changes are excluded.
    *
    * <p>Two deletes are redundant unless they come from different key changes. So is a token
-   * transfer that repeats the edit in the table, or one that a revocation has repeated.
+   * transfer that repeats the edit in the table, or one that a revocation has repeated, and the
+   * replacement of a rejected change.
    *
    * <p>Two equal inserts can be two upserts that each add to a value. They are redundant only if
    * the table has no value column, both rows predate its replication, or the loser is an adopted
@@ -46,7 +47,7 @@ record MergeQueue(Connection connection) {
   private static final String PAGE =
       """
       SELECT e.conflict_id, e.key, %1$s,
-        CASE WHEN e.token_holder NOT IN (0, e.origin >> 48) AND %15$s THEN true
+        CASE WHEN e.token_holder NOT IN (0, e.origin >> 48) AND %15$s OR %16$s THEN true
           WHEN e.row_values IS NULL THEN w._version IS NULL AND NOT EXISTS (
             SELECT FROM rowship.violation v WHERE (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head OFFSET 0)
             AND e.new_key IS NOT DISTINCT FROM (SELECT d.new_key FROM %12$s d WHERE d.compact_key = %13$s) AND e.new_key IS DISTINCT FROM '[]'
@@ -56,7 +57,7 @@ record MergeQueue(Connection connection) {
         e.row_values IS NOT NULL AND w._version IS NOT NULL,
         e.version = 0 OR w._token_holder <> 0 OR w._edited_at = e.edited_at + interval '2 microseconds'
           OR o.is_retired AND e.origin >> 48 NOT IN (SELECT office_id FROM rowship.office_move WHERE old_parent_id = 0 AND new_parent_id <> 0)
-          OR %8$s,
+          OR %8$s OR %16$s,
         EXISTS (SELECT FROM rowship.missing_base m WHERE (m.table_id, m.key) = (e.table_id, e.key) AND m.sequence_number > ? OFFSET 0)
       FROM (SELECT *, sum(length(row_values)) OVER (ORDER BY key, conflict_id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS preceding_bytes
           FROM (SELECT * FROM rowship.conflict_entry WHERE %2$s AND table_id = ? AND (key, conflict_id) > (?, ?)
@@ -136,7 +137,8 @@ record MergeQueue(Connection connection) {
             tombstones.getName(),
             tombstones.compactImage("e.key"),
             SetAsideMarkers.getRemovalCondition(),
-            RevokedRows.getCondition()),
+            RevokedRows.getCondition(),
+            SetAsideMarkers.getReplacementCondition()),
         row ->
             new Candidate(
                 row.getLong(1),

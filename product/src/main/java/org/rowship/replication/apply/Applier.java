@@ -23,6 +23,7 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.task.Signal;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.constraint.CheckRelaxer;
 import org.rowship.replication.constraint.Constraints;
 import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.log.AppliedVersionVector;
@@ -56,6 +57,7 @@ public final class Applier {
 
   private record ExclusiveJob(ApplyJob job, CompletableFuture<Void> result) {}
 
+  private final CheckRelaxer relaxer;
   private final int officeId;
   private final CatalogCache catalogs;
   private final SegmentLog log;
@@ -98,6 +100,7 @@ public final class Applier {
       Marks marks,
       TaskGroup tasks) {
     officeId = ChangeId.getOfficeId(origin);
+    relaxer = constraints.getRelaxer();
     this.catalogs = catalogs;
     this.log = log;
     this.applied = applied;
@@ -152,6 +155,11 @@ public final class Applier {
 
   public List<TransactionProgress> getLargeTransactions() {
     return running.stream().map(SegmentBatch::getProgress).filter(Objects::nonNull).toList();
+  }
+
+  /** Takes the failure of a write outside an apply job, whose constraint can be relaxed too. */
+  public void recordWriteFailure(SQLException failure) {
+    relaxer.recordFailure(failure);
   }
 
   public List<ChannelStatus> getBlockedChannels() {

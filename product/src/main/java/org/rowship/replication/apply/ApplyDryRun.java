@@ -1,5 +1,6 @@
 package org.rowship.replication.apply;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.sql.Connection;
@@ -19,6 +20,8 @@ import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.WinnerReader;
 
 /** Finds the changes that this office's tables reject, by applying them and rolling back. */
 public abstract class ApplyDryRun implements LocalJob {
@@ -49,8 +52,21 @@ public abstract class ApplyDryRun implements LocalJob {
     void run() throws SQLException, InterruptedException;
   }
 
-  /** A change without its values, and the error that writing it raised. */
-  public record Rejection(Change change, String cause) {}
+  /**
+   * A change without its values, and the error that writing it raised.
+   *
+   * @param predecessor the row's winner after the acceptable changes that precede {@code change}.
+   *     It has its values only if this office has not applied it
+   * @param ancestorId what {@code change} has replaced, directly or by way of other rejected
+   *     changes
+   */
+  public record Rejection(
+      Change change, String cause, @Nullable Change predecessor, ChangeId ancestorId) {
+    /** Returns whether a replacement repeats only what the origin of the change has overwritten. */
+    public boolean restoresAncestor() {
+      return ancestorId.equals(predecessor == null ? ChangeId.NONE : predecessor.id());
+    }
+  }
 
   private final Map<RowKey, Rejection> rejections = new LinkedHashMap<>();
   private final Set<RowKey> acceptedKeys = new HashSet<>();
@@ -105,6 +121,7 @@ public abstract class ApplyDryRun implements LocalJob {
     for (Change change : WriterCheck.findRejectedChanges(transaction, changes)) {
       rejectedIds.add(change.id());
       recordRejection(
+          transaction,
           catalog.upgradeChanges(List.of(change)).get(0),
           WriterCheck.describeViolation(catalog, change));
     }
@@ -113,15 +130,48 @@ public abstract class ApplyDryRun implements LocalJob {
         : changes.stream().filter(change -> !rejectedIds.contains(change.id())).toList();
   }
 
-  private void recordRejection(Change change, String cause) {
-    if (!acceptedKeys.contains(change.key())) {
-      rejections.put(
-          change.key(),
-          new Rejection(
-              new Change(
-                  change.key(), change.schemaVersionId(), null, change.stamp(), change.base()),
-              cause));
+  private void recordRejection(ApplyTransaction transaction, Change change, String cause)
+      throws SQLException {
+    if (acceptedKeys.contains(change.key())) {
+      return;
     }
+    Rejection earlier = rejections.get(change.key());
+    ChangeId ancestorId =
+        earlier != null && earlier.change().id().equals(change.base())
+            ? earlier.ancestorId()
+            : change.base();
+    Change winner = readWinner(transaction, change);
+    Rejection rejection =
+        new Rejection(
+            omitValues(change),
+            cause,
+            winner != null && isApplied(transaction, winner.id()) ? omitValues(winner) : winner,
+            ancestorId);
+    // A replacement would undo the ancestor that the change has overtaken, or delete its new row.
+    if (rejection.restoresAncestor()
+        || ancestorId.equals(ChangeId.NONE)
+        || ancestorId.getOfficeId() == change.id().getOfficeId()
+        || isApplied(transaction, ancestorId)) {
+      rejections.put(change.key(), rejection);
+    }
+  }
+
+  /** Returns false if a channel can still deliver the change {@code id}. */
+  protected abstract boolean isApplied(ApplyTransaction transaction, ChangeId id);
+
+  private static Change omitValues(Change change) {
+    return new Change(change.key(), change.schemaVersionId(), null, change.stamp(), change.base());
+  }
+
+  private static @Nullable Change readWinner(ApplyTransaction transaction, Change change)
+      throws SQLException {
+    SchemaVersion schemaVersion =
+        transaction.getCatalog().getTable(change.key().tableId()).schemaVersion();
+    return Iterables.getLast(
+        new WinnerReader(transaction.getConnection(), schemaVersion)
+            .readFirstGroup(List.of(change))
+            .getWinners(),
+        null);
   }
 
   /** Leaves later rejections of {@code keys} to a dry run after their acceptable changes. */
@@ -157,7 +207,8 @@ public abstract class ApplyDryRun implements LocalJob {
       return;
     }
     Change change = changes.get(0);
-    recordRejection(change, String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
+    recordRejection(
+        transaction, change, String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
     if (refused != null) {
       refused.add(change);
       acceptSplitTransaction(transaction, refused);

@@ -8,6 +8,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.version.ChangeId;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.ChunkReader;
@@ -52,6 +53,12 @@ public final class ChannelDryRun extends ApplyDryRun {
       changeCount += keys.size();
       segmentCount += keys.isEmpty() ? 0 : 1;
     }
+  }
+
+  @Override
+  protected boolean isApplied(ApplyTransaction transaction, ChangeId id) {
+    return applied.get().contains(id)
+        || (id.getOfficeId() == transaction.getOfficeId() && id.getOfficeId() != channel);
   }
 
   /** Returns the keys of the unapplied changes, up to about {@link #MAX_CHANGE_COUNT}. */

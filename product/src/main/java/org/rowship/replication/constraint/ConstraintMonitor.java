@@ -228,7 +228,11 @@ public final class ConstraintMonitor {
       TableConstraints table = definitions.tables().get(tableId);
       if (table != null && cause.equals(ViolationStore.EVICTION)) {
         Evictor evictor = new Evictor(connection, table, DependencyVector.EMPTY);
-        evictor.settleEvictions(retriesRefused ? Scope.ALL_WITH_REFUSED : Scope.ALL, applied);
+        SQLException refusal =
+            evictor.settleEvictions(retriesRefused ? Scope.ALL_WITH_REFUSED : Scope.ALL, applied);
+        if (refusal != null) {
+          constraints.getRelaxer().recordFailure(refusal);
+        }
         if (evictor.mayHaveReinserted()) {
           table.lockOutWriters(connection);
         }
@@ -280,6 +284,11 @@ public final class ConstraintMonitor {
       for (ForeignKey key : table.foreignKeys()) {
         if (key.name().equals(group.get(0).foreignKey())) {
           checks.addReferencingRows(table.schemaVersion(), key, checkIds, dependencyVector);
+        }
+      }
+      for (TableConstraints.RelaxedCheck check : table.relaxedChecks()) {
+        if (check.name().equals(group.get(0).foreignKey())) {
+          checks.addViolatingRows(table.schemaVersion(), check);
         }
       }
       return;

@@ -14,8 +14,10 @@ import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.TableConstraints.ForeignKey;
 import org.rowship.replication.constraint.TableConstraints.Index;
 import org.rowship.replication.constraint.TableConstraints.Reference;
+import org.rowship.replication.constraint.TableConstraints.RelaxedCheck;
 import org.rowship.replication.constraint.TableConstraints.Term;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.RelaxedChecks;
 import org.rowship.storage.catalog.Table;
 
 /** Reads the constraints that span rows from PostgreSQL's catalog. */
@@ -107,7 +109,21 @@ final class ConstraintReader {
             parent.incomingKeys().add(key);
           }
         });
+    for (RelaxedChecks.Check check : RelaxedChecks.readChecks(connection)) {
+      TableConstraints table = tables.get(check.tableId());
+      if (table != null && check.isReported()) {
+        table.relaxedChecks().add(toRelaxedCheck(check));
+      }
+    }
     return tables;
+  }
+
+  /** The subquery gives the condition's unqualified column names to the row {@code t}. */
+  private static RelaxedCheck toRelaxedCheck(RelaxedChecks.Check check) {
+    return new RelaxedCheck(
+        RelaxedCheck.formatName(check),
+        "(t.tableoid IN (SELECT rowship.get_table_tree(%s)) AND (SELECT (%s) IS FALSE FROM (SELECT t.*) checked_row))"
+            .formatted(Sql.quoteLiteral(check.memberName()), escapeOperators(check.condition())));
   }
 
   /** Returns the foreign keys from or to the tables whose IDs {@code isSelected} accepts. */
@@ -125,8 +141,8 @@ final class ConstraintReader {
     return keys;
   }
 
-  private static TableConstraints readTable(Connection connection, Table table)
-      throws SQLException {
+  /** Omits the foreign keys and the relaxed checks. */
+  static TableConstraints readTable(Connection connection, Table table) throws SQLException {
     Map<String, String> collations = new HashMap<>();
     List<String> generatedColumns = new ArrayList<>();
     Sql.forEachRow(
@@ -146,6 +162,7 @@ final class ConstraintReader {
     return new TableConstraints(
         table.schemaVersion(),
         Sql.query(connection, INDEXES, ConstraintReader::readIndex, table.name()),
+        new ArrayList<>(),
         new ArrayList<>(),
         new ArrayList<>(),
         collations,

@@ -25,6 +25,7 @@ public final class Constraints {
   private final Map<Integer, Integer> orderedBatchCountsByChannel = new ConcurrentHashMap<>();
   private final Map<Integer, Set<Integer>> lockedTableIdsByChannel = new ConcurrentHashMap<>();
   private final DependencyVectorWaits waits = new DependencyVectorWaits();
+  private final CheckRelaxer relaxer = new CheckRelaxer();
   private volatile Definitions definitions;
 
   /** When they change, the monitor examines all evictions again. */
@@ -80,8 +81,13 @@ public final class Constraints {
         this, connection, getDefinitions(connection, catalog), versionVector, dependencyVector);
   }
 
+  public CheckRelaxer getRelaxer() {
+    return relaxer;
+  }
+
   /** After a collision, the next batches of the same channels are applied in order. */
   public void recordFailure(VersionVector versionVector, Exception failure) {
+    relaxer.recordFailure(failure);
     if (failure instanceof SQLException sql && TransactionChecks.isCollision(sql)) {
       recordCollision(getChannels(versionVector));
     }

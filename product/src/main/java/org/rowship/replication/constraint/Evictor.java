@@ -139,7 +139,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
       rows.appendRows(changes, arrivals);
     }
     checkReturned(changes);
-    if (!table.foreignKeys().isEmpty() || table.hasDeferrableIndex()) {
+    if (table.needsRowChecks() || table.hasDeferrableIndex()) {
       checks.addRows(changes, dependencyVector);
     }
   }

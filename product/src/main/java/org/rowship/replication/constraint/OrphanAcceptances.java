@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.Evictor.Version;
-import org.rowship.replication.constraint.TableConstraints.ForeignKey;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.RowStore;
 
@@ -127,8 +126,7 @@ final class OrphanAcceptances {
       throws SQLException {
     ChangeRelation relation =
         ViolationStore.withForeignKeyNames(violatedNames).withRowKey().withId();
-    Object existingNames =
-        table.foreignKeys().stream().map(ForeignKey::name).toArray(String[]::new);
+    Object existingNames = table.listRowCheckNames().toArray(String[]::new);
     long[] conflictIds =
         Longs.toArray(
             Sql.queryLongs(

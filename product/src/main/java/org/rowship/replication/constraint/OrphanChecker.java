@@ -24,7 +24,10 @@ import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.TombstoneStore;
 import org.rowship.storage.store.WinnerReader;
 
-/** Logs the rows of one table whose foreign key has no parent. The rows themselves stay. */
+/**
+ * Logs the rows of one table whose foreign key has no parent, or that violate a relaxed check. The
+ * rows themselves stay.
+ */
 final class OrphanChecker {
   private final Connection connection;
   private final TableConstraints table;
@@ -93,7 +96,7 @@ final class OrphanChecker {
 
   private void queueWholeTable() throws SQLException {
     for (ForeignKey key : table.foreignKeys()) {
-      checks.addWholeTable(key);
+      checks.addWholeTable(key.childTableId(), key.name());
     }
   }
 
@@ -139,9 +142,10 @@ final class OrphanChecker {
    */
   private Result findOrphans(List<Change> keys) throws SQLException {
     Result result = new Result(new HashMap<>(), new ArrayList<>());
-    if (table.foreignKeys().isEmpty()) {
+    if (!table.needsRowChecks()) {
       return result;
     }
+    List<String> checkNames = table.listRowCheckNames();
     ChangeRelation relation = ChangeRelation.ofKeys(table.schemaVersion(), keys);
     Sql.forEachRow(
         connection,
@@ -159,7 +163,7 @@ final class OrphanChecker {
           List<String> names =
               IntStream.range(0, areViolated.length)
                   .filter(index -> Boolean.TRUE.equals(areViolated[index]))
-                  .mapToObj(index -> table.foreignKeys().get(index).name())
+                  .mapToObj(checkNames::get)
                   .toList();
           if (names.isEmpty()) {
             result.undecided().add(StoredChanges.readChange(row));
@@ -173,7 +177,7 @@ final class OrphanChecker {
 
   /**
    * Returns, for each foreign key, the condition that its parent is missing or, with {@code
-   * locksParent}, being removed.
+   * locksParent}, being removed. The violations of the relaxed checks follow.
    */
   private List<String> listViolationConditions(boolean locksParent) {
     List<String> alternatives = new ArrayList<>();
@@ -187,6 +191,7 @@ final class OrphanChecker {
                           key.matchParents(" FOR KEY SHARE SKIP LOCKED"))
                   : key.matchParents(" OFFSET 0")));
     }
+    table.relaxedChecks().forEach(check -> alternatives.add(check.violationCondition()));
     return alternatives;
   }
 }

@@ -124,13 +124,13 @@ final class PendingChecks {
         .collect(Collectors.joining(", ", "jsonb_build_array(", ")"));
   }
 
-  /** Records that any referenced value of {@code key} may be missing. */
-  void addWholeTable(ForeignKey key) throws SQLException {
+  /** Records that any row may violate the foreign key or relaxed check {@code name}. */
+  void addWholeTable(int tableId, String name) throws SQLException {
     Sql.update(
         connection,
         "INSERT INTO rowship.pending_check (table_id, foreign_key, frontier, item_count) VALUES (?, ?, ?, 0)",
-        key.childTableId(),
-        key.name(),
+        tableId,
+        name,
         DependencyVectorCodec.encode(DependencyVector.EMPTY));
   }
 
@@ -176,14 +176,29 @@ final class PendingChecks {
   void addReferencingRows(
       SchemaVersion child, ForeignKey key, long[] checkIds, DependencyVector dependencyVector)
       throws SQLException {
+    addSelectedRows(
+        child, selectCandidates(key, child.getKeyImage("t"), checkIds), dependencyVector);
+  }
+
+  void addViolatingRows(SchemaVersion table, TableConstraints.RelaxedCheck check)
+      throws SQLException {
+    addSelectedRows(
+        table,
+        "SELECT %s FROM %s t WHERE %s"
+            .formatted(table.getKeyImage("t"), table.tableName(), check.violationCondition()),
+        DependencyVector.EMPTY);
+  }
+
+  private void addSelectedRows(
+      SchemaVersion table, String keyQuery, DependencyVector dependencyVector) throws SQLException {
     Sql.update(
         connection,
         """
         INSERT INTO rowship.pending_check (table_id, frontier, item_count, keys) SELECT ?, ?, count(*), array_agg(key)
         FROM (SELECT key, row_number() OVER () AS n FROM (%s) candidate (key)) referencing GROUP BY n / %s
         """
-            .formatted(selectCandidates(key, child.getKeyImage("t"), checkIds), PAGE_KEY_COUNT),
-        child.tableId(),
+            .formatted(keyQuery, PAGE_KEY_COUNT),
+        table.tableId(),
         DependencyVectorCodec.encode(dependencyVector));
   }
 

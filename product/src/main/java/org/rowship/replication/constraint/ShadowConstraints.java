@@ -17,6 +17,7 @@ import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.RelaxedChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
@@ -38,8 +39,13 @@ public final class ShadowConstraints {
    * that violate it.
    */
   public List<String> getColliderQueries(SchemaVersion shadow) {
+    return getColliderQueries(getTable(shadow), shadow.tableName());
+  }
+
+  /** Like {@link #getColliderQueries(SchemaVersion)}, for the rows of {@code relationName}. */
+  static List<String> getColliderQueries(TableConstraints table, String relationName) {
     List<String> queries = new ArrayList<>();
-    for (TableConstraints.Index index : getTable(shadow).indexes()) {
+    for (TableConstraints.Index index : table.indexes()) {
       List<String> values = new ArrayList<>();
       List<String> names = new ArrayList<>();
       List<String> comparisons = new ArrayList<>();
@@ -51,7 +57,7 @@ public final class ShadowConstraints {
       }
       String rows =
           "(SELECT tableoid, ctid, %s FROM %s t WHERE %s)"
-              .formatted(String.join(", ", values), shadow.tableName(), index.predicate());
+              .formatted(String.join(", ", values), relationName, index.predicate());
       // A join that matches nulls can be neither hashed nor merged.
       queries.add(
           index.matchesNulls()
@@ -129,19 +135,34 @@ public final class ShadowConstraints {
         || SqlStates.hasState(failure, SqlStates.SERIALIZATION_FAILURE);
   }
 
-  /** Queues a check of all rows for each present foreign key from or to an exchanged table. */
+  /**
+   * Queues a check of all rows for each present foreign key from or to an exchanged table, and for
+   * its relaxed checks.
+   */
   public static void queueOrphanChecks(Connection connection, IntPredicate isExchanged)
       throws SQLException {
     for (TableConstraints.ForeignKey key :
         ApplicationSettings.callWithFixedSettings(
             connection, fixed -> ConstraintReader.readForeignKeys(fixed, isExchanged))) {
-      new PendingChecks(connection).addWholeTable(key);
+      new PendingChecks(connection).addWholeTable(key.childTableId(), key.name());
+    }
+    for (RelaxedChecks.Check check : RelaxedChecks.readChecks(connection)) {
+      if (isExchanged.test(check.tableId())) {
+        new PendingChecks(connection)
+            .addWholeTable(check.tableId(), TableConstraints.RelaxedCheck.formatName(check));
+      }
     }
   }
 
   private TableConstraints getTable(SchemaVersion shadow) {
     TableConstraints live = requireNonNull(tables.get(shadow.tableId()));
     return new TableConstraints(
-        shadow, live.indexes(), List.of(), List.of(), live.collations(), live.generatedColumns());
+        shadow,
+        live.indexes(),
+        List.of(),
+        List.of(),
+        List.of(),
+        live.collations(),
+        live.generatedColumns());
   }
 }

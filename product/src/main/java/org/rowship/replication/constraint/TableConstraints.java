@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.KeyProbe;
+import org.rowship.storage.catalog.RelaxedChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 
 /**
@@ -19,6 +21,7 @@ import org.rowship.storage.catalog.SchemaVersion;
  * @param indexes its unique and exclusion constraints, without the primary key
  * @param foreignKeys those of this table
  * @param incomingKeys the foreign keys that reference this table
+ * @param relaxedChecks those whose violations are reported
  * @param collations the {@code COLLATE} clause of each collatable column
  * @param generatedColumns select list items that compute the generated columns
  */
@@ -27,6 +30,7 @@ record TableConstraints(
     List<Index> indexes,
     List<ForeignKey> foreignKeys,
     List<ForeignKey> incomingKeys,
+    List<RelaxedCheck> relaxedChecks,
     Map<String, String> collations,
     List<String> generatedColumns) {
   /** Two rows collide if both satisfy the predicate and each term's operator holds between them. */
@@ -100,6 +104,18 @@ record TableConstraints(
     }
   }
 
+  /**
+   * One of the {@link RelaxedChecks}. A row that violates it is logged like an orphan.
+   *
+   * @param violationCondition whether the row {@code t} violates it
+   */
+  record RelaxedCheck(String name, String violationCondition) {
+    /** The view {@code rowship.conflict_log} tells it from a foreign key by the prefix. */
+    static String formatName(RelaxedChecks.Check check) {
+      return "CHECK " + check.memberName() + "." + check.name();
+    }
+  }
+
   /** The column names are quoted. */
   record Reference(
       String childColumn,
@@ -122,7 +138,20 @@ record TableConstraints(
   }
 
   boolean isEmpty() {
-    return indexes.isEmpty() && foreignKeys.isEmpty() && incomingKeys.isEmpty();
+    return indexes.isEmpty() && !needsRowChecks() && incomingKeys.isEmpty();
+  }
+
+  /** Returns whether the {@link OrphanChecker} must see each row that Rowship writes. */
+  boolean needsRowChecks() {
+    return !foreignKeys.isEmpty() || !relaxedChecks.isEmpty();
+  }
+
+  /** Returns the names of the foreign keys, and then those of the relaxed checks. */
+  List<String> listRowCheckNames() {
+    return Stream.concat(
+            foreignKeys.stream().map(ForeignKey::name),
+            relaxedChecks.stream().map(RelaxedCheck::name))
+        .toList();
   }
 
   /** Takes the lock under which no writer misses a row that is deleted and inserted again. */

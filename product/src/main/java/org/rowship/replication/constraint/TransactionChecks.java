@@ -196,7 +196,7 @@ public final class TransactionChecks {
           Sql.execute(connection, "SET CONSTRAINTS ALL DEFERRED");
           ConstraintRechecks.enableForTransaction(connection);
         }
-      } else if (!rows.isEmpty() && !table.foreignKeys().isEmpty()) {
+      } else if (!rows.isEmpty() && table.needsRowChecks()) {
         checks.addRows(rows, dependencyVector);
       }
     }

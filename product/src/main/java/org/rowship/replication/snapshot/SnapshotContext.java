@@ -48,6 +48,9 @@ public record SnapshotContext(
         TableExchange exchange =
             new TableExchange(database, tasks, control, catalogs, applied, source, observer)) {
       return exchange.exchangeTables(pool, batches, committer);
+    } catch (SQLException e) {
+      applier.recordWriteFailure(e);
+      throw e;
     }
   }
 }

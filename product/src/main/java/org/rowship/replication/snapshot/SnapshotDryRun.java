@@ -9,6 +9,7 @@ import java.util.function.BinaryOperator;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.SnapshotRole;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
@@ -23,6 +24,12 @@ final class SnapshotDryRun extends ApplyDryRun {
   SnapshotDryRun(ConnectionPool.Query<SnapshotReader> readerFactory, VersionVector applied) {
     this.readerFactory = readerFactory;
     this.applied = applied;
+  }
+
+  /** A snapshot has only each row's last change, and stands for its ancestors. */
+  @Override
+  protected boolean isApplied(ApplyTransaction transaction, ChangeId id) {
+    return true;
   }
 
   @Override

@@ -23,6 +23,15 @@ public final class OfficeReleases {
     }
   }
 
+  /** Returns whether an office that is not retired has last reported {@code formatVersion}. */
+  public static boolean hasActiveOffice(Connection connection, int formatVersion)
+      throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT EXISTS (SELECT FROM rowship.office_release JOIN rowship.office ON id = office_id WHERE NOT retired AND format_version = ?)",
+        formatVersion);
+  }
+
   public static List<OfficeRelease> readReleases(Connection connection) throws SQLException {
     return Sql.query(
         connection,

@@ -32,6 +32,7 @@ public final class TableRemover {
   private TableRemover() {}
 
   public static void removeTable(Connection connection, Table table) throws SQLException {
+    RelaxedChecks.restoreChecks(connection, table.id());
     SerialColumns.restoreColumns(connection, table.name());
     Sql.executeGenerated(connection, CLEANUP_STATEMENTS, table.id());
     dropStampColumns(connection, table.name());
