@@ -12,7 +12,10 @@ its own. An office that has never connected is then at least as new as its paren
 
 **Fix.** An office without an entry is not outdated. The exceptions are the head office, and all offices while this one has received no entry of another.
 
-**What remains.** An office that joined with an old release, and first connects after all others are upgraded, counts as outdated only from then on. It has no rows before that.
+**A regression, found by the fix's tester.** An invited second hub then became every office's default fallback before it had joined, and a restored depot's tokens waited for it.
+A network now gets its first fallbacks only once those have connected. Choosing among the connected hubs instead would give most depots the hubs that join first.
+
+**What remains.** Token recovery and a promotion still wait for an invited office that is a neighbor or a fallback. An office that joined with an old release, and first connects after all others are upgraded, counts as outdated only from then on. It has no rows before that.
 While an office does run 0.4.0, no office creates markers, so H1 is possible until the last upgrade.
 
 **Test.** `OpenInvitationIT`.

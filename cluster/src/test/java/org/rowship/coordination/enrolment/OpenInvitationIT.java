@@ -32,7 +32,7 @@ class OpenInvitationIT {
             "--output=" + directory.resolve("invitation"))
         .assertSuccess();
     for (String office : cluster.getOfficeNames()) {
-      cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.office", 4);
+      cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.office WHERE id = 9", 1);
       cluster.waitUntilValue(office, "SELECT rowship.get_outdated_offices()", "{}");
     }
     long markerCount = readMarkerCount();
@@ -44,6 +44,37 @@ class OpenInvitationIT {
 
     Waits.waitUntilAsserted(() -> assertThat(readMarkerCount()).isGreaterThan(markerCount));
     cluster.runCommand("office", "retire", "depot-9").assertSuccess();
+  }
+
+  /** A restored office's tokens would wait for that hub. */
+  @Test
+  void invitedSecondHubIsNoFallback(@TempDir Path directory) throws Exception {
+    cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{}");
+
+    cluster
+        .runCommand(
+            "office",
+            "invite",
+            "hub-2",
+            "--id=8",
+            "--parent=head",
+            "--address=127.0.0.1:1",
+            "--output=" + directory.resolve("invitation"))
+        .assertSuccess();
+    // A retirement stores the default fallbacks in its own transaction.
+    cluster
+        .runCommand(
+            "office",
+            "invite",
+            "depot-7",
+            "--id=7",
+            "--parent=hub-1",
+            "--output=" + directory.resolve("other"))
+        .assertSuccess();
+    cluster.runCommand("office", "retire", "depot-7").assertSuccess();
+
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.office_fallback")).isZero();
+    cluster.runCommand("office", "retire", "hub-2").assertSuccess();
   }
 
   private static long readMarkerCount() throws Exception {

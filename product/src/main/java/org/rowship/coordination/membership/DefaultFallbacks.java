@@ -2,7 +2,9 @@ package org.rowship.coordination.membership;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.FallbackRow;
 import org.rowship.core.topology.FallbackRules;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.ConnectionPool;
@@ -31,16 +33,18 @@ public final class DefaultFallbacks {
         || topology.equals(completeTopology)) {
       return;
     }
-    if (FallbackRules.findDefaultChanges(topology).isEmpty()) {
+    List<FallbackRow> rows = FallbackRules.findDefaultChanges(topology);
+    if (rows.isEmpty()) {
       completeTopology = topology;
-    } else if (pool.call(DefaultFallbacks::canStoreRows)) {
+    } else if (pool.call(connection -> canStoreRows(connection, rows))) {
       pool.run(connection -> new MembershipEditor(connection, false).storeDefaultFallbacks());
     }
   }
 
   /** The database of a promoted office can lack its promotion. */
-  private static boolean canStoreRows(Connection connection) throws SQLException {
+  private static boolean canStoreRows(Connection connection, List<FallbackRow> rows)
+      throws SQLException {
     return Sql.queryBoolean(connection, "SELECT rowship.is_head_office()")
-        && FallbackTable.readOutdatedOffices(connection).isEmpty();
+        && FallbackTable.canStoreDefaults(connection, rows);
   }
 }

@@ -61,11 +61,28 @@ public final class FallbackTable {
    * must hold the lock of a {@link MembershipEditor}.
    */
   public static void storeDefaults(Connection connection) throws SQLException {
-    if (readOutdatedOffices(connection).isEmpty()) {
-      insertRows(
-          connection,
-          FallbackRules.findDefaultChanges(OfficeTable.readTopology(connection).orElseThrow()));
+    List<FallbackRow> rows =
+        FallbackRules.findDefaultChanges(OfficeTable.readTopology(connection).orElseThrow());
+    if (canStoreDefaults(connection, rows)) {
+      insertRows(connection, rows);
     }
+  }
+
+  /**
+   * A network gets its first fallbacks only once they have connected, because a restored office's
+   * tokens wait for its fallbacks.
+   */
+  static boolean canStoreDefaults(Connection connection, List<FallbackRow> rows)
+      throws SQLException {
+    return readOutdatedOffices(connection).isEmpty()
+        && Sql.queryBoolean(
+            connection,
+            "SELECT EXISTS (TABLE rowship.office_fallback) OR ?::int[] <@ ARRAY(SELECT office_id FROM rowship.office_release)",
+            (Object)
+                rows.stream()
+                    .flatMap(row -> row.fallbackIds().stream())
+                    .mapToInt(Integer::intValue)
+                    .toArray());
   }
 
   static void insertRows(Connection connection, List<FallbackRow> rows) throws SQLException {
