@@ -30,13 +30,17 @@ RETURN coalesce((SELECT jsonb_object_agg(k.name, v.value) FROM unnest(rowship.ge
 
 -- The losers of diverging key changes, while one new row is evicted by the other. The table then has one row, and the eviction is
 -- the conflict to resolve. The loser is open again if that eviction ends without a resolution.
+-- A loser's first winner depends on the order of arrival, so it takes the new keys from all losers of the old key.
 CREATE OR REPLACE VIEW rowship.key_change_eviction AS
 SELECT e.conflict_id, e.new_key, v.conflict_id AS eviction_id
 FROM rowship.conflict_entry e, LATERAL (
-    SELECT ARRAY[rowship.format_new_key(t.relation, e.new_key), rowship.format_new_key(t.relation, e.first_winner_new_key)]
-    FROM rowship.replicated_table t WHERE t.table_id = e.table_id OFFSET 0) k (new_keys),
+    SELECT rowship.format_new_key(t.relation, e.new_key), ARRAY(
+      SELECT DISTINCT rowship.format_new_key(t.relation, other_key)
+      FROM rowship.conflict_entry s, unnest(ARRAY[s.new_key, s.first_winner_new_key]) other_key
+      WHERE s.table_id = e.table_id AND s.key = e.key AND s.is_head AND other_key IS NOT NULL)
+    FROM rowship.replicated_table t WHERE t.table_id = e.table_id OFFSET 0) k (own_key, new_keys),
   unnest(k.new_keys) evicted_key, LATERAL (SELECT * FROM rowship.violation WHERE row_key = evicted_key OFFSET 0) v
-WHERE e.new_key <> e.first_winner_new_key AND e.is_head
+WHERE e.new_key IS NOT NULL AND e.is_head AND k.own_key IN (evicted_key, v.colliders -> 0 -> 'key')
   AND (v.table_id, v.cause) = (e.table_id, 'eviction') AND v.is_head AND v.is_reported AND v.colliders -> 0 -> 'key' = ANY (k.new_keys);
 
 -- Resolves the losers that an eviction stands for. The trigger's name precedes delete_evicted_row, which ends that eviction.
