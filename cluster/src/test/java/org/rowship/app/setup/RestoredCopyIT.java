@@ -29,7 +29,8 @@ class RestoredCopyIT {
   /**
    * Makes a copy pass the check of its location, as one with the office's host name and paths does.
    */
-  private static final String DELETE_LOCATION = "UPDATE rowship.copy_priority SET location = NULL";
+  private static final String DELETE_LOCATION =
+      "UPDATE rowship.copy_priority SET location = NULL; UPDATE rowship.local_state SET slot_name = NULL";
 
   @RegisterExtension
   static final TestCluster cluster =
@@ -44,6 +45,7 @@ class RestoredCopyIT {
     cluster.execute(DEPOT, "INSERT INTO item VALUES (1)");
     cluster.waitUntilConverged();
     assertCopyHaltsWhileTheOfficeIsOffline();
+    assertCopyWithOnlyALocationHashHalts();
     assertCopyYieldsToReturningOffice();
     try (TestDatabase copy = new TestDatabase(cluster, DEPOT, "staging").create()) {
       restoreDepot(copy);
@@ -100,6 +102,15 @@ class RestoredCopyIT {
       cluster.start(DEPOT, ProcessKind.AGENT);
       cluster.waitUntilConverged();
       assertThat(cluster.queryString("head", IDS)).isEqualTo("1");
+    }
+  }
+
+  /** Releases 0.2.0 and 0.3.0 store the same hash, and no location. */
+  private static void assertCopyWithOnlyALocationHashHalts() throws Exception {
+    try (TestDatabase copy = new TestDatabase(cluster, DEPOT, "old_backup").create()) {
+      restoreDepot(copy);
+      copy.executeAsAdmin("UPDATE rowship.copy_priority SET location = NULL");
+      copy.runCommand("run").assertFailure("on another host or in another directory");
     }
   }
 

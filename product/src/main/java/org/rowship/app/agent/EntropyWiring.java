@@ -3,14 +3,13 @@ package org.rowship.app.agent;
 import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.List;
 import org.rowship.coordination.recovery.CloneGuard;
 import org.rowship.coordination.recovery.HistoryContext;
 import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.coordination.recovery.LocationHash;
 import org.rowship.coordination.recovery.PostgresHistoryStore;
 import org.rowship.coordination.recovery.SampleClient;
 import org.rowship.operations.antientropy.AntiEntropy;
@@ -45,9 +44,7 @@ final class EntropyWiring {
 
   static CloneGuard startCloneGuard(OfficeContext office, Rpc rpc)
       throws IOException, SQLException {
-    String location =
-        Files.readString(Path.of("/proc/sys/kernel/hostname"))
-            + office.directory.getTlsDirectory().toRealPath();
+    String location = LocationHash.readAgentLocation(office.directory);
     return CloneGuard.start(office.officeId, location, rpc, office.pool, office.tasks);
   }
 

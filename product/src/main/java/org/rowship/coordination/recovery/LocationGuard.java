@@ -58,7 +58,15 @@ public final class LocationGuard {
 
   /** Returns the halt that an agent would write if it started at {@code current}. */
   static Optional<Halt> findHalt(
-      OfficeDirectory directory, Connection connection, AgentLocation current) throws SQLException {
+      OfficeDirectory directory, Connection connection, AgentLocation current)
+      throws IOException, SQLException {
+    if (LocationHash.hasAgentMoved(directory, connection, current.host().isContainer())) {
+      return Optional.of(
+          Halt.createForCopy(
+              directory.getOfficeId(),
+              "this can be a copy of the office, such as one for staging, because its agent last ran on another host or in another directory, and now starts "
+                  + describeLocation(current)));
+    }
     boolean isFormerPrimary =
         openPrimariesFile(directory)
             .read()
