@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
@@ -36,6 +38,67 @@ class LostRetirementIT {
       cluster.waitUntilValue("head", "SELECT retired FROM rowship.office WHERE id = 3", "t");
       cluster.runCommand("wait").assertSuccess();
       assertThat(cluster.queryStrings("head", "TABLE item")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editsThatARestoredHubAdmitsAfterTheRetirementAreLate(boolean isLogExpired) throws Exception {
+    try (TestCluster cluster =
+        new TestCluster(
+                "head: {id: 1}\nhub: {id: 2, parent: head}\ndepot: {id: 3, parent: hub}\nstolen: {id: 4, parent: hub}",
+                "item: {}",
+                "CREATE TABLE item (id int PRIMARY KEY, value text)")
+            .withSeed("INSERT INTO item SELECT generate_series(1, 5), 'seed'")
+            .start()) {
+      Path disk = cluster.copyDisk("hub");
+      cluster.start("hub", ProcessKind.BOTH);
+      cluster.kill(DEPOT, ProcessKind.AGENT);
+      cluster.kill("stolen", ProcessKind.AGENT);
+      cluster.execute(DEPOT, "UPDATE item SET value = 'member' WHERE id = 1");
+      cluster.runCommand("office", "retire", DEPOT).assertSuccess();
+      cluster.runCommand("office", "retire", "stolen", "--refuse-late-edits").assertSuccess();
+      cluster.runCommand("wait").assertSuccess();
+      cluster.execute(DEPOT, "UPDATE item SET value = 'late' WHERE id = 2");
+      cluster.execute(DEPOT, "UPDATE item SET value = 'later' WHERE id = 2");
+      cluster.execute(DEPOT, "INSERT INTO item VALUES (6, 'late')");
+      cluster.execute("stolen", "DELETE FROM item WHERE id > 2; INSERT INTO item VALUES (7)");
+
+      cluster.kill("head", ProcessKind.AGENT);
+      cluster.restoreDisk("hub", disk);
+      for (String office : List.of("hub", DEPOT, "stolen")) {
+        cluster.start(office, ProcessKind.BOTH);
+      }
+      cluster.waitUntilValue("hub", "SELECT count(*) FROM item WHERE id > 5", 2);
+      if (isLogExpired) {
+        cluster.executeAsAdmin(
+            "hub", "UPDATE rowship.retention SET recent_log_bytes = 0, max_log_bytes = 0");
+        // Retention deletes several megabytes at a time.
+        cluster.execute(
+            "stolen",
+            "INSERT INTO item SELECT 8, string_agg(md5(i::text), '') FROM generate_series(1, 400000) i");
+        cluster.waitUntilValue("hub", "SELECT count(*) FROM item WHERE id = 8", 1);
+        cluster.waitUntilValue(
+            "hub",
+            "SELECT count(*) FROM rowship.segment WHERE lane = 4 AND parcel_id IS NOT NULL",
+            0);
+      }
+      // The depot would hand its late edits to the head office too.
+      cluster.kill(DEPOT, ProcessKind.AGENT);
+      cluster.start("head", ProcessKind.AGENT);
+      for (String office : List.of("head", "hub")) {
+        cluster.waitUntilValue(
+            office,
+            "SELECT string_agg(id || ' ' || coalesce(left(value, 9), ''), ', ' ORDER BY id) FROM item",
+            "1 member, 2 seed, 3 seed, 4 seed, 5 seed, 6 late");
+        cluster.waitUntilValue(
+            office,
+            "SELECT string_agg(row_key ->> 'id', ',' ORDER BY row_key) FROM rowship.conflict WHERE state = 'open'",
+            isLogExpired ? "2,3,4,5,7,8" : "2,3,4,5,7");
+      }
+      assertThat(cluster.readAgentLog("head").contains("has changes of a retired office"))
+          .isEqualTo(isLogExpired);
+      cluster.runCommand("wait").assertSuccess();
     }
   }
 

@@ -28,6 +28,7 @@ final class ApplyWiring {
             office.database,
             office.pool,
             office.catalogs,
+            office.topology,
             office.log,
             office.applied,
             constraints,

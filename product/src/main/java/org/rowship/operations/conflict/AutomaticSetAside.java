@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets aside the edits that a list of writers rejects, since no office may keep them. A row that a
- * table rejects is never set aside automatically.
+ * Sets aside the edits that a list of writers or a retirement rejects, since no office may keep
+ * them. A row that a table rejects is never set aside automatically.
  */
 public final class AutomaticSetAside {
   public static final Duration INTERVAL = Duration.ofSeconds(2);
@@ -35,12 +35,18 @@ public final class AutomaticSetAside {
 
   public void setDueRowsAside() throws SQLException, InterruptedException {
     Map<Integer, Long> blockageIds = new HashMap<>();
+    boolean hasLateEdits = false;
     for (ChannelStatus status : replication.getBlockedChannels()) {
       if (WriterCheck.describesViolation(status.cause())) {
         blockageIds.put(status.officeId(), status.blockedAt().toEpochMilli());
+        hasLateEdits |= WriterCheck.describesLateEdit(status.cause());
       }
     }
-    Duration delay = blockageIds.isEmpty() ? Duration.ZERO : pool.call(RejectionPolicy::readDelay);
+    // Nobody can correct a late edit. The other offices wait for the head office's replacements.
+    Duration delay =
+        blockageIds.isEmpty() || (hasLateEdits && replication.isHeadOffice())
+            ? Duration.ZERO
+            : pool.call(RejectionPolicy::readDelay);
     for (int sourceId :
         schedule.findDueSources(
             blockageIds, delay, replication.isHeadOffice(), System.nanoTime())) {

@@ -14,9 +14,11 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
@@ -94,6 +96,7 @@ public final class Applier {
       Database database,
       ConnectionPool pool,
       CatalogCache catalogs,
+      Supplier<Topology> topology,
       SegmentLog log,
       AppliedVersionVector applied,
       Constraints constraints,
@@ -110,7 +113,7 @@ public final class Applier {
     gates.add(baseGate);
     LockMonitor lockMonitor = new LockMonitor();
     ApplyWorker.Context context =
-        new ApplyWorker.Context(origin, catalogs, applied, constraints, lockMonitor);
+        new ApplyWorker.Context(origin, catalogs, topology, applied, constraints, lockMonitor);
     workers = new WorkerPool(tasks, database, context);
     tasks.startPeriodic(
         "checkpoint",

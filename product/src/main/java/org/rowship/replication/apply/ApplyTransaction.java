@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.KeyOrder;
+import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.task.Pipeline;
 import org.rowship.replication.constraint.TransactionChecks;
@@ -26,6 +27,7 @@ import org.rowship.storage.store.TombstoneStore;
 public final class ApplyTransaction {
   private final Connection connection;
   private final Catalog catalog;
+  private final Topology topology;
   private final TransactionChecks checks;
   private final ApplyJob job;
   private final KnownChanges knownChanges;
@@ -45,6 +47,7 @@ public final class ApplyTransaction {
   ApplyTransaction(
       Connection connection,
       Catalog catalog,
+      Topology topology,
       TransactionChecks checks,
       ApplyJob job,
       KnownChanges knownChanges,
@@ -52,6 +55,7 @@ public final class ApplyTransaction {
       boolean overlapsStream) {
     this.connection = connection;
     this.catalog = catalog;
+    this.topology = topology;
     this.checks = checks;
     this.job = job;
     this.knownChanges = knownChanges;
@@ -63,7 +67,7 @@ public final class ApplyTransaction {
   ApplyTransaction withTurn(Pipeline.Turn stepTurn) {
     ApplyTransaction step =
         new ApplyTransaction(
-            connection, catalog, checks, job, knownChanges, lockPolicy, overlapsStream);
+            connection, catalog, topology, checks, job, knownChanges, lockPolicy, overlapsStream);
 
     step.turn = stepTurn;
     step.freeSavepointCount = 0;
@@ -77,6 +81,10 @@ public final class ApplyTransaction {
 
   int getOfficeId() {
     return knownChanges.getOfficeId();
+  }
+
+  Topology getTopology() {
+    return topology;
   }
 
   public Catalog getCatalog() {

@@ -4,8 +4,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.SessionKeepalive;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
@@ -39,6 +41,7 @@ final class ApplyWorker implements AutoCloseable {
   record Context(
       long localOrigin,
       CatalogCache catalogs,
+      Supplier<Topology> topology,
       AppliedVersionVector applied,
       Constraints constraints,
       LockMonitor lockMonitor) {}
@@ -77,6 +80,7 @@ final class ApplyWorker implements AutoCloseable {
             new ApplyTransaction(
                 connection,
                 catalog,
+                context.topology().get(),
                 checks,
                 job,
                 new KnownChanges(context.localOrigin(), context.applied()),

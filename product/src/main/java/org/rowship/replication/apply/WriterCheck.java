@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
@@ -16,22 +19,32 @@ import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 
 /**
- * Keeps the edits that violate the {@link WriterRule} out of the tables. Their channel waits until
- * they are set aside. A row's rank never falls, so the check needs no lock.
+ * Keeps the edits that violate the {@link WriterRule}, and those of the {@link RetirementCheck},
+ * out of the tables. Their channel waits until they are set aside. A row's rank never falls, so the
+ * check needs no lock.
  */
 public final class WriterCheck {
   private static final String CAUSE_PREFIX = "an edit violates the list of writers: ";
+  private static final String LATE_EDIT_PREFIX = "a late edit waits to be set aside: ";
 
   private WriterCheck() {}
 
   /** Returns whether this check has caused the blocked channel's {@code cause}. */
   public static boolean describesViolation(String cause) {
-    return cause.contains(CAUSE_PREFIX);
+    return cause.contains(CAUSE_PREFIX) || describesLateEdit(cause);
+  }
+
+  public static boolean describesLateEdit(String cause) {
+    return cause.contains(LATE_EDIT_PREFIX);
   }
 
   /** {@code changes} must have the schema versions of their origins. */
   static void checkChanges(ApplyTransaction transaction, List<Change> changes) throws SQLException {
-    List<Change> rejected = findRejectedChanges(transaction, changes);
+    requireNoRejection(transaction, findRejectedChanges(transaction, changes));
+  }
+
+  static void requireNoRejection(ApplyTransaction transaction, List<Change> rejected)
+      throws SQLException {
     if (!rejected.isEmpty()) {
       throw new SQLException(
           describeViolation(transaction.getCatalog(), rejected.get(0)), SqlStates.NOT_A_WRITER);
@@ -40,8 +53,20 @@ public final class WriterCheck {
 
   static List<Change> findRejectedChanges(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
+    List<Change> violations = transaction.getCatalog().getWriterRule().findViolations(changes);
+    List<Change> rejected = filterByStoredStamp(transaction, violations, WriterRule::wouldWin);
+    List<Change> lateEdits = RetirementCheck.findRejectedChanges(transaction, changes);
+    return lateEdits.isEmpty()
+        ? rejected
+        : Stream.concat(rejected.stream(), lateEdits.stream()).toList();
+  }
+
+  static List<Change> filterByStoredStamp(
+      ApplyTransaction transaction,
+      List<Change> violations,
+      BiPredicate<Change, @Nullable Stamp> isRejected)
+      throws SQLException {
     Catalog catalog = transaction.getCatalog();
-    List<Change> violations = catalog.getWriterRule().findViolations(changes);
     if (violations.isEmpty()) {
       return violations;
     }
@@ -52,7 +77,7 @@ public final class WriterCheck {
         Map<RowKey, Stamp> stored = readStamps(transaction, table.schemaVersion(), group);
         group.stream()
             .filter(change -> !catalog.isExpired(change.key()))
-            .filter(change -> WriterRule.wouldWin(change, stored.get(change.key())))
+            .filter(change -> isRejected.test(change, stored.get(change.key())))
             .forEach(rejected::add);
       }
     }
@@ -60,6 +85,12 @@ public final class WriterCheck {
   }
 
   static String describeViolation(Catalog catalog, Change change) throws SQLException {
+    if (catalog.getWriterRule().findViolations(List.of(change)).isEmpty()) {
+      return LATE_EDIT_PREFIX
+          + "office %d has written %s after its retirement"
+              .formatted(
+                  change.id().getOfficeId(), catalog.getTable(change.key().tableId()).name());
+    }
     return CAUSE_PREFIX
         + "office %d has written %s, whose writers are: %s"
             .formatted(

@@ -37,19 +37,27 @@ final class SnapshotDryRun extends ApplyDryRun {
       throws SQLException, InterruptedException {
     SnapshotReader reader = readerFactory.run(transaction.getConnection());
     for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
-      Map<RowKey, Change> winners = new LinkedHashMap<>();
-      for (Change change : batch) {
-        if (SnapshotRole.of(change) == SnapshotRole.HEAD) {
-          winners.merge(
-              change.key(), change, BinaryOperator.maxBy(Comparator.comparing(Change::stamp)));
-        }
-      }
-      winners.values().removeIf(winner -> applied.contains(winner.id()));
       // Batches share no row, so each releases its locks at once.
       Sql.execute(transaction.getConnection(), "SAVEPOINT batch");
-      List<Change> changes = transaction.getCatalog().upgradeChanges(List.copyOf(winners.values()));
+      List<Change> changes =
+          transaction
+              .getCatalog()
+              .upgradeChanges(removeWriterViolations(transaction, findWinners(batch, applied)));
       tryChanges(transaction, consumer -> consumer.accept(changes));
       Sql.execute(transaction.getConnection(), "ROLLBACK TO batch; RELEASE batch");
     }
+  }
+
+  /** Returns the highest head of each row of {@code batch}, unless it is {@code applied}. */
+  static List<Change> findWinners(List<Change> batch, VersionVector applied) {
+    Map<RowKey, Change> winners = new LinkedHashMap<>();
+    for (Change change : batch) {
+      if (SnapshotRole.of(change) == SnapshotRole.HEAD) {
+        winners.merge(
+            change.key(), change, BinaryOperator.maxBy(Comparator.comparing(Change::stamp)));
+      }
+    }
+    winners.values().removeIf(winner -> applied.contains(winner.id()));
+    return List.copyOf(winners.values());
   }
 }

@@ -20,6 +20,7 @@ import org.rowship.platform.text.Units;
 import org.rowship.replication.apply.ApplyDryRun;
 import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyTransaction;
+import org.rowship.replication.apply.RetirementCheck;
 import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.replication.exchange.DiskSpace;
 import org.rowship.replication.exchange.ExchangeRefusedException;
@@ -187,6 +188,8 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
       inPlaceReason = "rows were set aside";
     } else if (recovered != null) {
       inPlaceReason = "it recovers rows from an office with a subscription";
+    } else if (context.pool().call(this::mayHaveLateEdits)) {
+      inPlaceReason = "it has changes of a retired office";
     }
     try {
       if (inPlaceReason == null) {
@@ -197,6 +200,15 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
       inPlaceReason = e.getMessage();
     }
     return inPlaceReason == null;
+  }
+
+  private boolean mayHaveLateEdits(Connection connection) throws SQLException {
+    return !source.isFirstCopy()
+        && RetirementCheck.mayRejectChanges(
+            connection,
+            context.route().get().getConfiguredTree(),
+            context.getOfficeId(),
+            source.covered().subtract(source.initial()));
   }
 
   private void exchangeTables() throws SQLException, InterruptedException {
@@ -306,6 +318,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
       throws SQLException, InterruptedException {
     Connection connection = transaction.getConnection();
     SnapshotReader reader = createReader(connection, Duration.ZERO);
+    boolean checksLateEdits = mayHaveLateEdits(connection);
     DiskSpace space = DiskSpace.ofReplicatedTables(connection);
     long reservedBytes =
         Math.min(MAX_RESERVED_BYTES, 10 * snapshot.getHeader().getExpectedByteCount());
@@ -325,7 +338,12 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
                         + space.describeBudget(),
                     DISK_FULL);
               }
-              return reader.readBatch();
+              List<Change> batch = reader.readBatch();
+              if (checksLateEdits) {
+                RetirementCheck.checkChanges(
+                    transaction, SnapshotDryRun.findWinners(batch, source.initial()));
+              }
+              return batch;
             });
   }
 

@@ -1,0 +1,104 @@
+package org.rowship.replication.apply;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.core.conflict.RetirementRule;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Table;
+
+/** Finds the changes that a {@link RetirementRule} rejects. Active offices cost no query. */
+public final class RetirementCheck {
+  /** A retirement has no new parent, and a refusal of late edits has no old one either. */
+  private static final String READ_TIMES =
+      """
+      SELECT min(micros) FILTER (WHERE old_parent_id <> 0), min(micros) FILTER (WHERE old_parent_id = 0)
+      FROM rowship.office_move, int8(extract(epoch FROM _edited_at - timestamptz '2000-01-01 UTC') * 1e6) micros
+      WHERE office_id = ? AND new_parent_id = 0
+      """;
+
+  private RetirementCheck() {}
+
+  /** Returns whether a rule of {@code officeId} can reject any of {@code changes}. */
+  public static boolean mayRejectChanges(
+      Connection connection, Topology topology, int officeId, VersionVector changes)
+      throws SQLException {
+    for (Office office : topology.offices()) {
+      if (office.retired()
+          && !changes.filterOffice(office.id()).isEmpty()
+          && readRule(connection, topology, officeId, office.id()).hasCutoff()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Fails like {@link WriterCheck#checkChanges}, but only for late edits. */
+  public static void checkChanges(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    WriterCheck.requireNoRejection(transaction, findRejectedChanges(transaction, changes));
+  }
+
+  static List<Change> findRejectedChanges(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    Set<Integer> retiredIds =
+        transaction.getTopology().offices().stream()
+            .filter(Office::retired)
+            .map(Office::id)
+            .collect(Collectors.toSet());
+    if (retiredIds.isEmpty()) {
+      return List.of();
+    }
+    Map<Integer, List<Change>> changesByOfficeId = new HashMap<>();
+    for (Change change : changes) {
+      if (retiredIds.contains(change.id().getOfficeId())) {
+        changesByOfficeId
+            .computeIfAbsent(change.id().getOfficeId(), id -> new ArrayList<>())
+            .add(change);
+      }
+    }
+    List<Change> rejected = new ArrayList<>();
+    for (Map.Entry<Integer, List<Change>> entry : changesByOfficeId.entrySet()) {
+      RetirementRule rule =
+          readRule(
+              transaction.getConnection(),
+              transaction.getTopology(),
+              transaction.getOfficeId(),
+              entry.getKey());
+      rejected.addAll(
+          WriterCheck.filterByStoredStamp(
+              transaction,
+              entry.getValue().stream()
+                  .filter(change -> rule.isLate(change) && isUserTable(transaction, change))
+                  .toList(),
+              rule::rejects));
+    }
+    return rejected;
+  }
+
+  private static boolean isUserTable(ApplyTransaction transaction, Change change) {
+    Table table = transaction.getCatalog().findTable(change.key().tableId());
+    return table != null && !table.isInternal() && !transaction.getCatalog().isRemoved(change);
+  }
+
+  private static RetirementRule readRule(
+      Connection connection, Topology topology, int officeId, int retiredId) throws SQLException {
+    boolean isHeadOffice = topology.getHead().id() == officeId;
+    return Sql.queryOne(
+        connection,
+        READ_TIMES,
+        row ->
+            RetirementRule.create(
+                isHeadOffice, row.getObject(1, Long.class), row.getObject(2, Long.class)),
+        retiredId);
+  }
+}
