@@ -16,7 +16,7 @@ Resumption, the token fence and the promotion each had their own filter of the c
   The offices that a promotion has retired need no such round, because the promotion and each resumption fetch their changes.
 - An unreachable hub can still deliver an edit after the revocation. If the row is unedited, its holder saves that edit again (`StaleRevocation`), and resolves the losing revocation.
   The head office knows an unedited row by the digests in `rowship.revoked_row`. Another holder compares the stamp of its grant.
-  The first version compared the values, and a tester found that a column change then hid every edit again. The digest now has the edit time and the number of edits instead.
+  The first version compared the values, and a tester found that a column change then hid every edit again. The digest now has [the stamp](bug-H3-second-retirement.md) instead.
 - The head office also checks for a table token at a retired office in each run. An office that missed the promotion had returned one to the old head office (part of E8).
 
 | Rejected | Why |

@@ -95,6 +95,22 @@ class StaleRevocationIT {
     cluster.waitUntilValue("hub-1", READ_VALUES, "2=101 3=7 4=101 6=100");
   }
 
+  /** Row 3 has an open loser with more edits than its winner. */
+  @Test
+  @Order(3)
+  void laterRetirementRestoresNoLoserOfAnEarlierOne() throws Exception {
+    new TokenClient(cluster, "branch").acquire("rate", formatKeys(3));
+    retireOffice("branch");
+    // A call returns only after the restorations of its rows.
+    new TokenClient(cluster, "hub-1").acquire("rate", formatKeys(3));
+    head.acquire("rate", formatKeys(3));
+    assertThat(cluster.queryLong("head", "SELECT value FROM rate WHERE id = 3")).isEqualTo(7);
+    assertThat(
+            cluster.queryStrings(
+                "head", "SELECT losing_row ->> 'value' FROM rowship.conflict WHERE state = 'open'"))
+        .containsExactly("100");
+  }
+
   private static void retireOffice(String office) throws Exception {
     cluster.kill(office, ProcessKind.BOTH);
     cluster.runCommand("office", "retire", office).assertSuccess();

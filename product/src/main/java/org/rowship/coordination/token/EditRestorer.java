@@ -37,7 +37,7 @@ final class EditRestorer {
   List<RowKey> restoreEdits(Connection connection, Table table, @Nullable Set<RowKey> keys)
       throws SQLException {
     List<HiddenEdits.Entry> entries =
-        HiddenEdits.findEntries(connection, table.schemaVersion(), keys, context.getManagerId());
+        HiddenEdits.findEntries(connection, table.schemaVersion(), keys);
     if (!entries.isEmpty()) {
       startJob(new HiddenEdits(entries));
     }

@@ -46,6 +46,7 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
   enum Cause {
     STALE_TRANSFER,
     STALE_REVOCATION,
+    STALE_GRANT,
     EMPTY_TOKEN
   }
 
@@ -63,7 +64,7 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
    * searches all keys until one job is full.
    */
   static List<Entry> findEntries(
-      Connection connection, SchemaVersion table, @Nullable Collection<RowKey> keys, int managerId)
+      Connection connection, SchemaVersion table, @Nullable Collection<RowKey> keys)
       throws SQLException {
     List<Change> losers =
         Sql.query(
@@ -93,10 +94,19 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
       List<Change> winners =
           new ArrayList<>(new RowStore(connection, table).readStamps(candidates, false));
       winners.addAll(new TombstoneStore(connection, table).readStamps(candidates));
-      Set<RowKey> revokedKeys = Set.copyOf(RevokedRows.findKeys(connection, winners));
+      List<Change> revoked = new ArrayList<>();
+      for (Change winner : winners) {
+        for (Change loser : losersByKey.get(winner.key())) {
+          if (StaleRevocation.outranksEdit(winner.stamp(), loser.stamp())) {
+            revoked.add(
+                loser.withStamp(StaleRevocation.getRevokedStamp(winner.stamp(), loser.stamp())));
+          }
+        }
+      }
+      Set<ChangeId> hiddenIds = Set.copyOf(RevokedRows.findRecordedIds(connection, revoked));
       for (Change winner : winners) {
         losersByKey.get(winner.key()).stream()
-            .map(loser -> findEntry(winner, loser, revokedKeys.contains(winner.key()), managerId))
+            .map(loser -> findEntry(winner, loser, hiddenIds.contains(loser.id())))
             .flatMap(Optional::stream)
             .max(Comparator.comparing(entry -> entry.edit().stamp()))
             .ifPresent(entries::add);
@@ -105,15 +115,15 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
     return entries;
   }
 
-  /**
-   * {@code isRevoked} is whether this office has revoked the row, and nobody has edited it since.
-   */
+  /** {@code isHiddenByRevocation} is whether {@link RevokedRows} shows that for {@code loser}. */
   private static Optional<Entry> findEntry(
-      Change winner, Change loser, boolean isRevoked, int managerId) {
+      Change winner, Change loser, boolean isHiddenByRevocation) {
     Stamp transfer = winner.stamp();
-    if (StaleRevocation.outranksEdit(transfer, loser.stamp())
-        && (isRevoked || StaleRevocation.grantsOlderRow(transfer, loser.stamp(), managerId))) {
+    if (isHiddenByRevocation) {
       return Optional.of(new Entry(transfer, loser, Cause.STALE_REVOCATION));
+    } else if (StaleRevocation.outranksEdit(transfer, loser.stamp())
+        && StaleRevocation.grantsOlderRow(transfer, loser.stamp())) {
+      return Optional.of(new Entry(transfer, loser, Cause.STALE_GRANT));
     } else if (EmptyToken.hidesRow(winner, loser)) {
       return Optional.of(new Entry(transfer, loser, Cause.EMPTY_TOKEN));
     }
@@ -133,8 +143,8 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
         INSERT INTO rowship.resolution (conflict_id, keep, resolved_by)
         SELECT e.conflict_id, 'winner', 'rowship' FROM rowship.conflict_entry e
         WHERE e.table_id = ANY (ARRAY(SELECT table_id FROM rowship.replicated_table WHERE token)) AND e.is_head AND e.is_reported
-          AND (e.row_values IS NULL AND e.edited_at = 'epoch' OR e.token_epoch >= %d AND %s)
-          AND e.token_holder = rowship.get_office_id() AND NOT rowship.is_retired()
+          AND (e.row_values IS NULL AND e.edited_at = 'epoch' AND e.token_holder = rowship.get_office_id() OR e.token_epoch >= %d AND %s)
+          AND NOT rowship.is_retired()
           AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)
         ON CONFLICT DO NOTHING
         """
@@ -164,10 +174,12 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
                 part -> SlowPath.mergeRows(transaction, part, merger));
         if (isApplied.get()) {
           OutboxStore.appendChanges(connection, List.of(change));
+          // The retired holder's next edit can follow. A grant can repeat an edit of the head
+          // office, so only that office resolves it.
           if (entry.cause() == Cause.STALE_REVOCATION) {
-            // The transfer is now a loser, and the retired holder's next edit can follow.
-            RevokedRows.insertStamps(
-                connection, List.of(change, change.withStamp(entry.transfer())));
+            RevokedRows.insertStamps(connection, List.of(edit, edit.withStamp(entry.transfer())));
+          } else if (entry.cause() == Cause.STALE_GRANT) {
+            RevokedRows.insertStamps(connection, List.of(edit));
           }
         }
       }

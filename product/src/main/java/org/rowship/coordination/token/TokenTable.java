@@ -48,7 +48,7 @@ final class TokenTable {
       captured AS (
         INSERT INTO rowship.outbox_%7$s %8$s
         SELECT _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %9$s,
-          base_origin, base_counter, %10$s, key, row_values FROM written RETURNING table_id, version, edited_at, token_epoch, key, row_values)%11$s
+          base_origin, base_counter, %10$s, key, row_values FROM written RETURNING table_id, version, edited_at, token_epoch, token_holder, key, row_values)%11$s
       SELECT n FROM written
       """;
 
@@ -76,7 +76,7 @@ final class TokenTable {
         INSERT INTO rowship.outbox_%4$s %5$s
         SELECT origin, counter, version, edited_at, token_epoch, token_holder, table_id,
           base_origin, base_counter, %6$s, key, row_values FROM written LEFT JOIN evicted USING (key)
-        RETURNING table_id, version, edited_at, token_epoch, key, row_values)%13$s
+        RETURNING table_id, version, edited_at, token_epoch, token_holder, key, row_values)%13$s
       SELECT n FROM written
       """;
 

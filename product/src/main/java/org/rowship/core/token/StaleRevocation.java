@@ -10,9 +10,7 @@ import org.rowship.core.change.Stamp;
 public final class StaleRevocation {
   private StaleRevocation() {}
 
-  /**
-   * Returns whether {@code loser} follows more edits, and has lost only by a revocation's epoch.
-   */
+  /** Returns whether {@code loser} follows more edits, and {@code winner} a later revocation. */
   public static boolean outranksEdit(Stamp winner, Stamp loser) {
     return loser.tokenHolder() != 0
         && winner.tokenEpoch() / Stamp.REVOCATION_EPOCH_STEP
@@ -21,12 +19,33 @@ public final class StaleRevocation {
   }
 
   /**
-   * Returns whether {@code winner} is a grant of a row that is older than {@code loser}. Only the
-   * head office has a record of the revoked rows, so this decides at any other holder.
+   * Returns the stamp that the revocation has replaced if nobody has edited the row since, and if
+   * {@code loser} is from the holder of that stamp. It has the ID of {@code loser}.
    */
-  public static boolean grantsOlderRow(Stamp winner, Stamp loser, int managerId) {
-    return winner.tokenHolder() != managerId
-        && winner.tokenHolder() != winner.id().getOfficeId()
+  public static Stamp getRevokedStamp(Stamp winner, Stamp loser) {
+    long epoch = getHeldEpoch(loser);
+    long version =
+        winner.version() - Stamp.countTransfers(winner.tokenEpoch()) + Stamp.countTransfers(epoch);
+    return new Stamp(loser.id(), version, winner.editedAtMicros(), winner.tokenHolder(), epoch);
+  }
+
+  /**
+   * Returns whether {@code winner} is the first grant after the revocation, and its row is older
+   * than {@code loser}. Only the head office has a record of the revoked stamps, so this decides at
+   * any other holder.
+   */
+  public static boolean grantsOlderRow(Stamp winner, Stamp loser) {
+    return isTransfer(winner)
+        && winner.tokenEpoch() == getHeldEpoch(loser) + Stamp.REVOCATION_EPOCH_STEP + 1
         && winner.editedAtMicros() < loser.editedAtMicros();
+  }
+
+  /** Returns the epoch in which the author of an edit or a release had the token. */
+  private static long getHeldEpoch(Stamp stamp) {
+    return stamp.tokenEpoch() - (isTransfer(stamp) ? 1 : 0);
+  }
+
+  private static boolean isTransfer(Stamp stamp) {
+    return stamp.tokenHolder() != stamp.id().getOfficeId();
   }
 }

@@ -4,8 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.rowship.core.change.Change;
-import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
+import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -17,34 +17,34 @@ public final class RevokedRows {
   private static final String DIGEST =
       "md5(int4send(e.table_id) || timestamptz_send(e.edited_at) || sha256(e.key) || coalesce(sha256(e.row_values), ''))::uuid";
 
-  /** Token transfers and column changes keep this one, and an edit or a backfill changes it. */
-  private static final String STAMP_DIGEST =
-      "md5(int4send(e.table_id) || timestamptz_send(e.edited_at) || sha256(e.key) || int8send((e.version - e.token_epoch %% %1$d - e.token_epoch / %1$d)::int8))::uuid"
-          .formatted(Stamp.REVOCATION_EPOCH_STEP);
-
   private static final String CONDITION =
       "EXISTS (SELECT FROM rowship.revoked_row r WHERE r.digest = %s OFFSET 0)";
 
   private RevokedRows() {}
 
-  /** {@code changesName} names a relation with the columns of the outbox. */
+  /**
+   * Also records the stamp that each revocation has replaced, which no migration changes. {@code
+   * changesName} names a relation with the columns of the outbox, and can include grants.
+   */
   public static String getInsert(String changesName) {
-    return "INSERT INTO rowship.revoked_row SELECT unnest(ARRAY[%s, %s]) FROM %s e ON CONFLICT DO NOTHING"
-        .formatted(DIGEST, STAMP_DIGEST, changesName);
+    return """
+        INSERT INTO rowship.revoked_row SELECT %1$s FROM %3$s e
+        UNION SELECT %2$s FROM %3$s e WHERE e.token_holder = rowship.get_office_id() ON CONFLICT DO NOTHING"""
+        .formatted(DIGEST, getStampDigest(1, Stamp.REVOCATION_EPOCH_STEP), changesName);
   }
 
-  /** Records the edits that {@code changes} repeat, for {@link #getStampCondition}. */
+  /** Records the stamps of {@code changes}. */
   public static void insertStamps(Connection connection, List<Change> changes) throws SQLException {
     ChangeRelation relation = new ChangeRelation(changes).withStamp().withRowKey();
     Sql.update(
         connection,
         "INSERT INTO rowship.revoked_row SELECT %s FROM (SELECT u.* FROM %s) e ON CONFLICT DO NOTHING"
-            .formatted(STAMP_DIGEST, relation.toSql()),
+            .formatted(getStampDigest(0, 0), relation.toSql()),
         relation.getParameters());
   }
 
-  /** Returns the keys of those {@code changes} that repeat a recorded edit. */
-  public static List<RowKey> findKeys(Connection connection, List<Change> changes)
+  /** Returns the IDs of those {@code changes} whose stamps, apart from the IDs, are recorded. */
+  public static List<ChangeId> findRecordedIds(Connection connection, List<Change> changes)
       throws SQLException {
     if (changes.isEmpty()) {
       return List.of();
@@ -53,8 +53,8 @@ public final class RevokedRows {
     return Sql.query(
         connection,
         "SELECT e.n FROM (SELECT u.* FROM %s) e WHERE %s"
-            .formatted(relation.toSql(), getStampCondition()),
-        row -> changes.get(row.getInt(1)).key(),
+            .formatted(relation.toSql(), CONDITION.formatted(getStampDigest(0, 0))),
+        row -> changes.get(row.getInt(1)).id(),
         relation.getParameters());
   }
 
@@ -63,8 +63,20 @@ public final class RevokedRows {
     return CONDITION.formatted(DIGEST);
   }
 
-  /** Like {@link #getCondition}, in any schema version. It does not hold for a demoted change. */
+  /**
+   * Returns the SQL condition that the conflict entry {@code e} has a recorded stamp, or is a grant
+   * that directly follows a revocation.
+   */
   public static String getStampCondition() {
-    return CONDITION.formatted(STAMP_DIGEST);
+    return "(%s OR e.token_holder <> e.origin >> 48 AND %s)"
+        .formatted(
+            CONDITION.formatted(getStampDigest(0, 0)),
+            CONDITION.formatted(getStampDigest(2, Stamp.REVOCATION_EPOCH_STEP + 1)));
+  }
+
+  /** Returns the digest of the stamp that precedes that of {@code e} by these differences. */
+  private static String getStampDigest(int versionDifference, int epochDifference) {
+    return "md5(int4send(e.table_id) || timestamptz_send(e.edited_at) || sha256(e.key) || int8send(e.version::int8 - %d) || int8send(e.token_epoch::int8 - %d))::uuid"
+        .formatted(versionDifference, epochDifference);
   }
 }
