@@ -241,8 +241,8 @@ final class PartitionExpiryIT {
     expirePartition("tag_b").assertFailure("does not exist");
     expirePartition("event_3", "--keep-at", "nowhere").assertFailure("no active office");
     assertThatThrownBy(() -> cluster.execute("head", "DROP TABLE tag_a"))
-        .hasMessageContaining("rowship partition expire");
-    cluster.applyMigration("DROP TABLE tag_a").assertFailure("rowship partition expire");
+        .hasMessageContaining("A partition cannot be dropped or detached");
+    cluster.applyMigration("DROP TABLE tag_a").assertFailure("it changes or drops partition");
   }
 
   /** The temporary table has the key of {@code sample}. */
