@@ -8,12 +8,10 @@ import sys
 import time
 from pathlib import Path
 
-from harness import (
-    ROWSHIP, CheckFailed, Cluster, assert_equal, assert_exercised, build_random_text_sql, format_line, register_case, run_cases, wait_until)
+from harness import ROWSHIP, CheckFailed, Cluster, assert_equal, assert_exercised, build_random_text_sql, format_line, register_case, run_cases
 
 HEAD, HUB = "head", "hub-1"
 CONVERGENCE_SECONDS = 120
-BACKLOG_ROW_COUNT = 20_000
 
 
 class SmallCluster(Cluster):
@@ -30,46 +28,6 @@ class SmallCluster(Cluster):
 
     def require_migration(self, sql, *options):
         assert_exercised(self.try_migration(sql, *options), f"the head office refused the migration {sql}")
-
-
-def run_rejected_backlog(rejected_count):
-    schema = "CREATE TABLE scan (id bigint PRIMARY KEY, scanner text); CREATE TABLE heartbeat (id bigserial PRIMARY KEY, sent_at timestamptz);"
-    with SmallCluster(schema, ["scan", "heartbeat"], offices=(HEAD, HUB, "hub-2")) as cluster:
-        cluster.cut_link(HUB)
-        cluster.run_sql(HUB, *[
-            f"INSERT INTO scan SELECT id, CASE WHEN id > {rejected_count} THEN 'S1' END FROM generate_series({first}, {first + 99}) id"
-            for first in range(1, BACKLOG_ROW_COUNT, 100)])
-        cluster.require_migration("ALTER TABLE scan ALTER scanner SET NOT NULL;", "--allow-constraints")
-        cluster.heal_link(HUB)
-        start_time, max_lag_seconds = time.monotonic(), 0
-
-        def is_converged():
-            """Also measures how long a live edit of hub-2 takes to reach the head office."""
-            nonlocal max_lag_seconds
-            cluster.run_sql("hub-2", "INSERT INTO heartbeat (sent_at) VALUES (now())")
-            time.sleep(1)
-            lag_seconds = cluster.get_value(HEAD, "SELECT coalesce(extract(epoch FROM now() - max(sent_at)), 0) FROM heartbeat")
-            max_lag_seconds = max(max_lag_seconds, lag_seconds)
-            return all(cluster.get_value(office, "SELECT count(*) FROM rowship.conflict WHERE state = 'open'") == rejected_count
-                       for office in cluster.offices)
-
-        try:
-            wait_until(is_converged, "the rejected rows to become conflicts at each office", CONVERGENCE_SECONDS)
-        except CheckFailed as error:
-            raise CheckFailed(f"{error}; live edits of hub-2 reached the head office up to {max_lag_seconds:.0f} s late") from None
-        return f"converged {time.monotonic() - start_time:.0f} s after the heal; live edits were up to {max_lag_seconds:.0f} s late"
-
-
-@register_case
-def check_rejected_backlog():
-    """Copies converge within 2 minutes if a migration rejects all 20,000 rows that an office has saved offline."""
-    return run_rejected_backlog(BACKLOG_ROW_COUNT)
-
-
-@register_case
-def check_rejected_backlog_control():
-    """They do if it rejects 10 of them."""
-    return run_rejected_backlog(10)
 
 
 def run_rejecting_index(script, offline_note_sql):

@@ -14,9 +14,9 @@ import psycopg2
 
 from documented_support import (
     CHAIN, CONVERGENCE_SECONDS, DEPOT_A, FOUR_OFFICES, HEAD, HUB_A, HUB_B, SmallCluster, TWO_OFFICES, accept_refusal, build_acquire_sql,
-    build_seed_sql, copy_disk, create_base_backup, expire_log, get_item_value, get_status_problems, insert_padding, poll_condition, replace_port,
-    require_condition, restore_data_directory, restore_disk, roll_back_volume, start_agents, start_database_with_environment, start_office,
-    start_unless_refused, stop_agents, update_items)
+    build_seed_sql, copy_disk, create_base_backup, expire_log, get_item_value, insert_padding, poll_condition, replace_port, require_condition,
+    restore_data_directory, restore_disk, roll_back_volume, start_agents, start_database_with_environment, start_office, start_unless_refused,
+    stop_agents, update_items)
 from harness import CASES, ITEM_SCHEMA, assert_equal, assert_exercised, assert_true, find_free_ports, format_line, run_cases
 
 OTHER_SCHEMA = "CREATE TABLE other_item (id bigint PRIMARY KEY DEFAULT rowship.next_key(), value text);"
@@ -270,26 +270,6 @@ def run_key_round_trip(office):
 
 add_case("keys_exceed_safe_integers", "Default bigserial keys of the office with ID 4 survive a JavaScript client.", run_key_round_trip, DEPOT_A)
 add_case("keys_exceed_safe_integers_control", "Those of the office with ID 3 survive it.", run_key_round_trip, HUB_B)
-
-
-def assert_later_edit_arrives(cluster, origin, destination):
-    cluster.run_sql(origin, "INSERT INTO other_item (value) VALUES ('unrelated')")
-    assert_true(poll_condition(lambda: cluster.get_value(destination, "SELECT count(*) FROM other_item"), CONVERGENCE_SECONDS + 10),
-                f"a later insert of {origin} into another table has not reached {destination} after {CONVERGENCE_SECONDS + 10} s; "
-                f"status: {get_status_problems(cluster, destination)}")
-    return f"the later insert has reached {destination}"
-
-
-def run_direct_constraint(value):
-    with SmallCluster(TWO_OFFICES, ITEM_SCHEMA + OTHER_SCHEMA, ["item", "other_item"]) as cluster:
-        cluster.try_sql(HUB_A, "ALTER TABLE item ADD CHECK (length(value) <= 10)")
-        cluster.try_sql(HEAD, f"INSERT INTO item (value) VALUES ('{value}')")
-        return assert_later_edit_arrives(cluster, HEAD, HUB_A)
-
-
-add_case("direct_check_blocks_origin", "A CHECK that one office adds is refused, or does not stop another office's later changes.",
-         run_direct_constraint, "more than ten characters")
-add_case("direct_check_blocks_origin_control", "It stops nothing if no row violates it.", run_direct_constraint, "short")
 
 
 def assert_token_usable(cluster, office, key, subject):

@@ -1,7 +1,6 @@
 """Clusters, backups and statements for the cases in documented.py."""
 
 import contextlib
-import json
 import os
 import re
 import shutil
@@ -122,11 +121,6 @@ def expire_log(cluster, office, origin_office_id, end_time):
     cluster.run_sql(office, "UPDATE rowship.retention SET recent_log_bytes = 0, recent_log_age = '0'", is_admin=True)
     query = f"SELECT count(*) FROM rowship.segment WHERE lane = {origin_office_id} AND logged_at < '{end_time}'"
     require_condition(lambda: not cluster.get_value(office, query, is_admin=True), f"the expiry of the log at {office}", 150)
-
-
-def get_status_problems(cluster, office):
-    status = json.loads(cluster.run_command("status", "--json", "--office", office, check=False).stdout or '{"problems": []}')
-    return format_line([problem["message"] for problem in status["problems"]], 600)
 
 
 def replace_port(url, port):

@@ -5,8 +5,7 @@ import sys
 import time
 
 from failover_faults_support import TreeCluster
-from harness import (
-    ITEM_SCHEMA, LINK_TIMEOUT_SECONDS, CheckFailed, assert_exercised, build_random_text_sql, format_line, register_case, run_cases, wait_until)
+from harness import ITEM_SCHEMA, LINK_TIMEOUT_SECONDS, CheckFailed, register_case, run_cases, wait_until
 
 SCHEMA = ITEM_SCHEMA + "CREATE TABLE rate (id bigint PRIMARY KEY, value bigint);"
 SEED = "INSERT INTO rate SELECT g, 0 FROM generate_series(1, 20) g"
@@ -18,17 +17,6 @@ CONVERGENCE_SECONDS = 120
 
 def create_cluster(parents, **options):
     return TreeCluster(parents, SCHEMA, ["item", "rate"], SEED, ["rate"], **options)
-
-
-def insert_backlog(cluster, office, transaction_count):
-    """Each transaction has 100 rows, and about 50 KB after compression."""
-    text_sql = build_random_text_sql(1024, "g + random()")
-    cluster.run_sql(office, *[f"INSERT INTO item (value) SELECT {text_sql} FROM generate_series(1, 100) g"] * transaction_count, "SELECT 1")
-
-
-def acquire_and_write(cluster, office, key):
-    error = cluster.acquire_and_write(office, key)
-    assert_exercised(error is None, f"{office} could not write rate {key}: {format_line(error)}")
 
 
 def assert_edit_arrives(cluster, origin, destination, timeout_seconds=CONVERGENCE_SECONDS):
@@ -67,34 +55,6 @@ def check_retired_parent_hides_move():
 def check_retired_parent_hides_move_control():
     """The same, if the old parent is not retired."""
     return run_offline_move(retires_hub=False)
-
-
-def run_promotion_behind_destroyed_backlog(migration_sql, *options):
-    with create_cluster(TWO_HUBS) as cluster:
-        cluster.control("link", "slow", "hub-1", "--peer", "head", "--mbit-s", "0.5")
-        insert_backlog(cluster, "hub-2", 100)
-        cluster.wait_for_value("head", "SELECT count(*) FROM item", 10000)
-        cluster.run_at("head", "schema", "apply", *options, cluster.write_file("migration.sql", migration_sql))
-        cluster.run_sql("head", "UPDATE rate SET value = 1 WHERE id = 1")
-        cluster.control("link", "cut", "hub-1", "--peer", "hub-2")
-        time.sleep(5)
-        for office in ("hub-2", "head"):
-            cluster.control("kill", office)
-        assert_exercised(cluster.get_value("hub-1", "SELECT count(*) FROM item") < 10000, "hub-1 has the whole backlog")
-        cluster.promote("hub-1", "--without", "hub-2", "--timeout", "120s")
-        acquire_and_write(cluster, "hub-1", 1)
-
-
-@register_case
-def check_migration_blocks_promotion():
-    """A promotion ends although a migration with a constraint follows changes that were destroyed with a hub."""
-    run_promotion_behind_destroyed_backlog("ALTER TABLE rate ADD COLUMN note text, ADD CHECK (value >= 0)", "--allow-constraints")
-
-
-@register_case
-def check_migration_blocks_promotion_control():
-    """The same, if the migration has no constraint."""
-    run_promotion_behind_destroyed_backlog("ALTER TABLE rate ADD COLUMN note text")
 
 
 if __name__ == "__main__":

@@ -242,7 +242,9 @@ final class PartitionExpiryIT {
     expirePartition("event_3", "--keep-at", "nowhere").assertFailure("no active office");
     assertThatThrownBy(() -> cluster.execute("head", "DROP TABLE tag_a"))
         .hasMessageContaining("A partition cannot be dropped or detached");
-    cluster.applyMigration("DROP TABLE tag_a").assertFailure("it changes or drops partition");
+    cluster
+        .applyMigration("DROP TABLE tag_a")
+        .assertFailure("it changes or drops the partition public.tag_a");
   }
 
   /** The temporary table has the key of {@code sample}. */
