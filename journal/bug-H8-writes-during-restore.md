@@ -19,6 +19,9 @@ sessions pass. The refresh of a materialized view is a dump's last step, also wi
 
 **Test.** `RestoreGuardIT` restores section by section, in parallel and from `INSERT` statements, and tries each kind of write in between.
 
+**A fault of this fix.** The tester of the fix restored a dump without its view refresh, and ran `uninstall`. The remaining triggers were idle only while the DDL guard existed, so each write then failed.
+`uninstall` now drops them, which `uninstallRemovesTheGuardOfARestoreThatRefreshedNoView` shows.
+
 **Cost.** None in operation. The end of a restore locks the tables once more, so it waits for their readers.
 
-**Remainder.** Dumps of earlier releases have no guard, and neither has a restore by a role that is no superuser. After the restore of a dump without rows, the idle triggers stay.
+**Remainder.** Dumps of earlier releases have no guard, and neither has a restore by a role that is no superuser. After a restore that refreshes no view, the idle triggers stay, and later dumps have no working guard.

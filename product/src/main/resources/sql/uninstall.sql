@@ -47,7 +47,8 @@ BEGIN
 END $$;
 
 DROP PUBLICATION IF EXISTS rowship_outbox;
-DROP SCHEMA IF EXISTS rowship, rowship_shadow CASCADE;
+-- A restore that refreshes no view leaves rowship_restore. Its triggers would refuse all writes without the DDL guard.
+DROP SCHEMA IF EXISTS rowship, rowship_shadow, rowship_restore CASCADE;
 
 -- DROP OWNED would also revoke the privileges on other databases, tablespaces and parameters, which the office that a copy
 -- came from still needs. So they are granted again if the role is in use elsewhere.

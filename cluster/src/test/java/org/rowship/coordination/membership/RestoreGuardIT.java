@@ -42,6 +42,21 @@ class RestoreGuardIT {
     restoreInSections("head", 3, "--single-transaction", "--inserts");
   }
 
+  @Test
+  void uninstallRemovesTheGuardOfARestoreThatRefreshedNoView() throws Exception {
+    try (TestCluster single =
+        new TestCluster("head: {id: 1}", "item: {}", "CREATE TABLE item (id int PRIMARY KEY)")
+            .start()) {
+      single.executeAsAdmin("head", "REFRESH MATERIALIZED VIEW rowship.restore_end WITH NO DATA");
+      Backups backups = new Backups(single, "head");
+      backups.restoreDump(backups.createDump());
+      assertThat(single.queryStrings("head", "SELECT nspname FROM pg_namespace"))
+          .contains("rowship_restore");
+      single.runCommand("uninstall", "--force", "--office", "head").assertSuccess();
+      single.execute("head", "INSERT INTO item VALUES (1)");
+    }
+  }
+
   private static void restoreInSections(
       String office, int newId, String restoreOption, String... dumpOptions) throws Exception {
     cluster.waitUntilConverged();
