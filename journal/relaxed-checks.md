@@ -26,6 +26,13 @@ The chosen option also covers what no migration has announced: a restored office
 - A new unique constraint evicts at the origin, as it already did at each office that got the row after the migration.
 - A direct constraint is relaxed only after 45 s. Its office has chosen it, and a correction or `conflict set-aside` can come first.
 
+## What a tester found in the first version
+
+- Relaxing `CHECK (sender IS DISTINCT FROM recipient)` on `citext` made it compare as `text` for good. That syntax cannot name its operator's schema, and the agent parsed it without
+  that schema in its search path. The statements now add the schemas from `pg_depend`. The constraint monitor does not, so it reports no violation of such a check.
+- The head office refused a foreign key whose parent was one of the rows taken out. It now repeats such a script with the rows in place, unless it has a word that can act on
+  a relaxed check. Putting the rows back around the one statement, as the other offices do, would be better, and was not built.
+
 ## Release 0.4.0 in the network
 
 A 0.4.0 origin deletes its violating row after a minute, and counts on the head office to have saved the earlier version. An upgraded head office no longer does.

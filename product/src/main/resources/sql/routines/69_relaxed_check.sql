@@ -7,29 +7,48 @@
 CREATE OR REPLACE FUNCTION rowship.is_relaxed_check(k pg_constraint, kind_pattern text) RETURNS boolean LANGUAGE sql STABLE
 RETURN CASE WHEN starts_with(k.conbin::text, '{NULLIFEXPR') THEN pg_get_constraintdef(k.oid) ~ ('[{]replica,rowship_(' || kind_pattern || ')[}]') ELSE false END;
 
+-- Returns the schemas of the constraint's operators outside pg_catalog, or an empty string. The text of IS DISTINCT FROM, NULLIF and
+-- CASE x WHEN cannot name its operator's schema, so it selects another operator or none without them in the search path.
+CREATE OR REPLACE FUNCTION rowship.get_operator_schemas(k pg_constraint) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT coalesce(string_agg(DISTINCT oprnamespace::regnamespace::text, ', '), '') FROM pg_depend JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
+  WHERE classid = 'pg_constraint'::regclass AND objid = k.oid AND oprnamespace <> 'pg_catalog'::regnamespace);
+
+-- Runs script with schemas, which is a list or empty, after the caller's search path.
+CREATE OR REPLACE FUNCTION rowship.execute_with_schemas(schemas text, script text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  earlier_path pg_catalog.text := pg_catalog.current_setting('search_path');
+BEGIN
+  PERFORM pg_catalog.set_config('search_path', pg_catalog.concat_ws(', ', 'pg_catalog', nullif(earlier_path, ''), nullif(schemas, '')), true);
+  EXECUTE script;
+  PERFORM pg_catalog.set_config('search_path', earlier_path, true);
+END $$;
+
 -- Returns the statement that replaces a constraint and keeps its comment.
 CREATE OR REPLACE FUNCTION rowship.format_check_replacement(k pg_constraint, condition text, suffix text) RETURNS text LANGUAGE sql STABLE
-RETURN format('ALTER TABLE %s DROP CONSTRAINT %I, ADD CONSTRAINT %2$I CHECK (%3$s)%4$s%5$s', k.conrelid::regclass, k.conname, condition,
+RETURN format('SELECT rowship.execute_with_schemas(%L, %L)', rowship.get_operator_schemas(k),
+  format('ALTER TABLE %s DROP CONSTRAINT %I, ADD CONSTRAINT %2$I CHECK (%3$s)%4$s%5$s', k.conrelid::regclass, k.conname, condition,
     CASE WHEN k.connoinherit THEN ' NO INHERIT' END, suffix)
-  || coalesce(format('; COMMENT ON CONSTRAINT %I ON %s IS ', k.conname, k.conrelid::regclass) || quote_literal(obj_description(k.oid, 'pg_constraint')), '');
+  || coalesce(format('; COMMENT ON CONSTRAINT %I ON %s IS ', k.conname, k.conrelid::regclass) || quote_literal(obj_description(k.oid, 'pg_constraint')), ''));
 
 -- Lists the relaxed checks of the replicated tables. member is the table or the partition that has the constraint. restore_statement
 -- fails while a row violates the condition, and unvalidated_statement does not. is_reported is false if the condition reads the clock,
--- so that valid rows come to violate it, or if it takes the whole row.
+-- so that valid rows come to violate it, if it takes the whole row, or if its text needs operator_schemas.
 CREATE OR REPLACE FUNCTION rowship.list_relaxed_checks()
-RETURNS TABLE (table_id int, member regclass, constraint_name name, condition text, is_reported boolean, restore_statement text, unvalidated_statement text)
+RETURNS TABLE (table_id int, member regclass, constraint_name name, condition text, is_reported boolean, restore_statement text, unvalidated_statement text,
+  operator_schemas text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET standard_conforming_strings = on SET jit = off
   SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$
   WITH relaxed AS MATERIALIZED (SELECT k, k.* FROM pg_constraint k WHERE coninhcount = 0 AND conrelid <> 0 AND starts_with(conbin::text, '{NULLIFEXPR')
     AND connamespace::regnamespace::text <> 'rowship_shadow')
   SELECT t.table_id, conrelid::regclass, conname, condition,
     conbin::text !~ format('SQLVALUEFUNCTION|:funcid (%s) ', (SELECT string_agg(oid::text, '|') FROM pg_proc
-      WHERE proname IN ('now', 'transaction_timestamp', 'statement_timestamp', 'clock_timestamp'))) AND (0 = ANY (conkey)) IS NOT TRUE,
+      WHERE proname IN ('now', 'transaction_timestamp', 'statement_timestamp', 'clock_timestamp'))) AND (0 = ANY (conkey)) IS NOT TRUE
+      AND (rowship.get_operator_schemas(k) = '' OR conbin::text !~ '.[{](DISTINCTEXPR|NULLIFEXPR|CASEEXPR [^{]* :arg [{])'),
     CASE WHEN rowship.is_relaxed_check(k, 'check') THEN rowship.format_check_replacement(k, condition, '')
       ELSE format('ALTER TABLE %s DROP CONSTRAINT %I, ', conrelid::regclass, conname) || format(
         CASE WHEN current_setting('server_version_num')::int >= 180000 AND conname !~ '_rowship_not_null$' THEN 'ADD CONSTRAINT %2$I NOT NULL %1$I'
           ELSE 'ALTER %I SET NOT NULL' END, (SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = conkey[1]), conname) END,
-    rowship.format_check_replacement(k, condition, ' NOT VALID')
+    rowship.format_check_replacement(k, condition, ' NOT VALID'), rowship.get_operator_schemas(k)
   FROM relaxed JOIN rowship.replicated_table t ON t.relation = coalesce(pg_partition_root(conrelid), conrelid),
     substring(pg_get_expr(conbin, conrelid) FROM '^NULLIF[(](.*), [(]current_setting[(][^,]*[{]replica,rowship_') condition
   WHERE rowship.is_relaxed_check(k, 'check|not_null') ORDER BY 1, 2, 3;

@@ -33,7 +33,7 @@ class LateViolationIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "account: {}\nscan: {}\ncrate: {}\nroute: {}\nstop: {}\nlabel: {}\nledger: {}\nnote: {}\noffer: {token: true}\nbadge: {}\ntruck: {}",
+              "account: {}\nscan: {}\ncrate: {}\nroute: {}\nstop: {}\nlabel: {}\nledger: {}\nnote: {}\noffer: {token: true}\nbadge: {}\ntruck: {}\nmail: {}\ndock: {}\nvisit: {}",
               """
               CREATE TABLE account (id int PRIMARY KEY, balance int, tags jsonb);
               CREATE TABLE scan (id int PRIMARY KEY, code text, kg int) PARTITION BY RANGE (id);
@@ -44,6 +44,8 @@ class LateViolationIT {
               CREATE TABLE ledger (id int PRIMARY KEY, amount int); CREATE TABLE note (id int PRIMARY KEY, body text);
               CREATE TABLE offer (id int PRIMARY KEY, ends_at timestamptz CHECK (ends_at > now()));
               CREATE TABLE truck (id int PRIMARY KEY, code text, kg int, leader_id int);
+              CREATE EXTENSION citext; CREATE TABLE mail (id int PRIMARY KEY, sender citext, recipient citext);
+              CREATE TABLE dock (id int PRIMARY KEY, width int); CREATE TABLE visit (id int PRIMARY KEY, dock_id int);
               CREATE TABLE badge (id int PRIMARY KEY, code text, kg int)
               """)
           .withOtherPostgres("depot")
@@ -204,6 +206,33 @@ class LateViolationIT {
         "4 foreign_key_violation",
         "5 unique_violation");
     assertThat(cluster.queryString("depot", selectRowVersion)).isEqualTo(rowVersion);
+  }
+
+  @Test
+  void keepsTheOperatorsOfARelaxedCheck() throws Exception {
+    migrateBesideOfflineDepot(
+        List.of("INSERT INTO mail VALUES (1, 'a', 'A')"),
+        "ALTER TABLE mail ADD CONSTRAINT differs CHECK (sender IS DISTINCT FROM recipient)");
+    for (String office : cluster.getOfficeNames()) {
+      assertRefused(cluster, office, "INSERT INTO mail VALUES (2, 'x', 'X')", "23514", "differs");
+    }
+    cluster.execute("head", "DELETE FROM mail");
+    waitUntilRestored("mail");
+    for (String office : cluster.getOfficeNames()) {
+      assertRefused(cluster, office, "INSERT INTO mail VALUES (2, 'x', 'X')", "23514", "differs");
+    }
+  }
+
+  @Test
+  void aNewForeignKeyFindsAParentThatViolatesACheck() throws Exception {
+    migrateBesideOfflineDepot(
+        List.of("INSERT INTO dock VALUES (1, 0); INSERT INTO visit VALUES (1, 1)"),
+        "ALTER TABLE dock ADD CHECK (width > 0)");
+    applyMigration("ALTER TABLE visit ADD FOREIGN KEY (dock_id) REFERENCES dock");
+    cluster.waitUntilConverged();
+    waitUntilConflicts("dock", "1 check_violation");
+    waitUntilConflicts("visit");
+    assertEverywhere(cluster, "SELECT id FROM visit JOIN dock USING (id)", "1");
   }
 
   @Test

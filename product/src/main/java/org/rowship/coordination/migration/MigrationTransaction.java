@@ -2,10 +2,12 @@ package org.rowship.coordination.migration;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +26,7 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.database.SqlTokens;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.AgentRole;
@@ -51,6 +54,23 @@ import org.rowship.storage.store.VisibleVersionVector;
 /** Makes one schema change at one office. The caller commits or closes the connection. */
 final class MigrationTransaction {
   private static final String NOT_IN_PREREQUISITE_STATE = "55000";
+  private static final String FOREIGN_KEY_VIOLATION = "23503";
+
+  /**
+   * A script without these words and NOT NULL has the same effect on a table whose checks stay
+   * relaxed.
+   */
+  private static final ImmutableSet<String> RELAXED_CHECK_WORDS =
+      ImmutableSet.of(
+          "partition",
+          "like",
+          "inherits",
+          "identity",
+          "primary",
+          "validate",
+          "do",
+          "call",
+          "select");
 
   private final Connection connection;
   private final int officeId;
@@ -174,6 +194,12 @@ final class MigrationTransaction {
     finishChange();
   }
 
+  private static boolean canActOnRelaxedCheck(String script) {
+    List<String> words = new SqlTokens(script).listValues();
+    return !Collections.disjoint(words, RELAXED_CHECK_WORDS)
+        || Collections.indexOfSubList(words, List.of("not", "null")) >= 0;
+  }
+
   private static void admitRows(List<TableCopy> copies, boolean evictsDuplicates)
       throws SQLException {
     for (TableCopy copy : copies) {
@@ -196,6 +222,7 @@ final class MigrationTransaction {
       throws SQLException {
     TokenConditions conditions = new TokenConditions(connection);
     detachPartition(request, version, null);
+    Savepoint start = connection.setSavepoint();
     List<TableCopy> copies =
         TableCopy.takeViolatingRows(
             connection, catalog, activation == null ? request.script() : "");
@@ -205,8 +232,25 @@ final class MigrationTransaction {
     SchemaChange executed = activation == null ? request : request.withScript(activation);
     AtomicReference<ScriptChecks.Result> result =
         new AtomicReference<>(new ScriptChecks.Result("", List.of()));
-    List<TableDefinition> definitions =
-        runScript(request, () -> result.set(ScriptRunner.runCheckedScript(connection, executed)));
+    Sql.Action execution = () -> result.set(ScriptRunner.runCheckedScript(connection, executed));
+    List<TableDefinition> definitions;
+    try {
+      definitions = runScript(request, execution);
+    } catch (SQLException e) {
+      if (copies.isEmpty() || !SqlStates.hasState(e, FOREIGN_KEY_VIOLATION)) {
+        throw e;
+      } else if (canActOnRelaxedCheck(request.script())) {
+        throw new IllegalArgumentException(
+            e.getMessage()
+                + "; if that parent exists, it violates a relaxed check and is absent during this script, so add the foreign key in a migration of its own",
+            e);
+      }
+      // The missing parent can be one of the copied rows.
+      connection.rollback(start);
+      copies = List.of();
+      definitions = runScript(request, execution);
+    }
+    connection.releaseSavepoint(start);
     ScriptChecks.Result accepted = requireNonNull(result.get());
     SchemaChange change = activation == null ? request.withScript(accepted.script()) : request;
     if (!change.script().isEmpty()) {

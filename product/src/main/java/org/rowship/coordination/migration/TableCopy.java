@@ -199,7 +199,7 @@ final class TableCopy {
     for (RelaxedChecks.Check check : checks) {
       if (tableIds.contains(check.tableId())) {
         TableCopy copy = getOrCreateCopy(connection, catalog.getTable(check.tableId()), copies);
-        copy.takeSelectedRows(check.selectViolations("tableoid, ctid"));
+        copy.takeSelectedRows(check.selectViolations("tableoid, ctid"), check.operatorSchemas());
         ApplicationSettings.executeScript(connection, check.restoreStatement());
       }
     }
@@ -213,7 +213,7 @@ final class TableCopy {
         ViolationQueries.guessQueries(connection, readCurrentTable().name(), script, failure)) {
       Savepoint start = connection.setSavepoint();
       try {
-        hasTakenRows |= takeSelectedRows(query);
+        hasTakenRows |= takeSelectedRows(query, "public");
       } catch (SQLException e) {
         if (SqlStates.isLockFailure(e)) {
           throw e;
@@ -228,14 +228,10 @@ final class TableCopy {
   /**
    * {@code query} selects {@code tableoid} and {@code ctid}. Returns whether it has found a row.
    */
-  private boolean takeSelectedRows(String query) throws SQLException {
-    String searchPath = Sql.queryString(connection, "SELECT current_setting('search_path')");
+  private boolean takeSelectedRows(String query, String schemas) throws SQLException {
     // The query needs the application's settings, and the copy needs the agent's.
-    ApplicationSettings.executeScript(
-        connection,
-        "SELECT set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), ''), 'public'), true); CREATE TEMP TABLE violating_row (relation_oid, row_id) AS "
-            + query);
-    Sql.call(connection, "SELECT pg_catalog.set_config('search_path', ?, true)", searchPath);
+    RelaxedChecks.executeWithSchemas(
+        connection, schemas, "CREATE TEMP TABLE violating_row (relation_oid, row_id) AS " + query);
     boolean hasRows = Sql.queryBoolean(connection, "SELECT EXISTS (TABLE pg_temp.violating_row)");
     takeRows(
         readCurrentTable().name(),

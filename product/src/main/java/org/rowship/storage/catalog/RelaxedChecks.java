@@ -27,8 +27,12 @@ public final class RelaxedChecks {
       String condition,
       boolean isReported,
       String restoreStatement,
-      String unvalidatedStatement) {
-    /** Returns the query of {@code selectList} for each violating row. */
+      String unvalidatedStatement,
+      String operatorSchemas) {
+    /**
+     * Returns the query of {@code selectList} for each violating row. It needs {@code
+     * operatorSchemas}.
+     */
     public String selectViolations(String selectList) {
       return "SELECT %s FROM %s WHERE (%s) IS FALSE".formatted(selectList, memberName, condition);
     }
@@ -58,7 +62,8 @@ public final class RelaxedChecks {
                 row.getString(4),
                 row.getBoolean(5),
                 row.getString(6),
-                row.getString(7)));
+                row.getString(7),
+                row.getString(8)));
   }
 
   /**
@@ -111,11 +116,23 @@ public final class RelaxedChecks {
     }
   }
 
+  /**
+   * Runs {@code script} with the application's settings, and with {@code schemas} after its search
+   * path.
+   */
+  public static void executeWithSchemas(Connection connection, String schemas, String script)
+      throws SQLException {
+    ApplicationSettings.runUpdate(
+        connection,
+        unused ->
+            Sql.call(connection, "SELECT rowship.execute_with_schemas(?, ?)", schemas, script));
+  }
+
   /** Returns whether a row violates {@code check}. Needs a transaction, and scans the table. */
   public static boolean isViolated(Connection connection, Check check) throws SQLException {
-    // A prepared statement would take the operator ? for a parameter.
-    ApplicationSettings.executeScript(
+    executeWithSchemas(
         connection,
+        check.operatorSchemas(),
         "SELECT pg_catalog.set_config('rowship.is_violated', EXISTS (%s)::pg_catalog.text, true)"
             .formatted(check.selectViolations("")));
     return Sql.queryBoolean(connection, "SELECT current_setting('rowship.is_violated')::boolean");
