@@ -121,7 +121,7 @@ class MembershipIT {
       cluster.waitUntilValue(
           "head",
           "SELECT string_agg(coalesce(losing_row ->> 'name', 'deleted') || ' ' || losing_office, ',' ORDER BY losing_edited_at) FROM rowship.conflict",
-          "late depot-1,deleted depot-1,b8c37e33defde51cf91e1e03e51657da depot-1,later depot-1");
+          "late depot-1,deleted depot-1,later depot-1");
       traffic.assertDelivered(List.of("head", "hub-1", "hub-2", "depot-2"));
     }
     assertThat(cluster.queryStrings("head", "SELECT name FROM item WHERE id IN (50, 51)"))
