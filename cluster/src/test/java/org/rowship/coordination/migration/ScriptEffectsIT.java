@@ -3,6 +3,7 @@ package org.rowship.coordination.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -210,6 +211,38 @@ final class ScriptEffectsIT {
             .formatted(statements, expression));
     cluster.waitUntilConverged();
     assertValues("SELECT value FROM observation", expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          unit | id uuid PRIMARY KEY DEFAULT gen_random_uuid() | DEFAULT | DELETE FROM unit
+          carrier | id uuid PRIMARY KEY | gen_random_uuid() | TRUNCATE carrier
+          dock | id bigint PRIMARY KEY DEFAULT rowship.next_key() | DEFAULT | DELETE FROM dock
+          """)
+  void refusesToAddATableWhoseSeedRowsHaveOtherKeysAtEachOffice(
+      String table, String column, String key, String deletion) throws Exception {
+    issueScript("CREATE TABLE %s (%s); INSERT INTO %1$s VALUES (%s)".formatted(table, column, key));
+    cluster.runCommand("table", "add", table).assertFailure("once for each office");
+    issueScript(deletion);
+    cluster.runCommand("table", "add", table).assertSuccess();
+  }
+
+  @Test
+  void addsATableWhoseSeedRowsHaveConstantKeys() throws Exception {
+    issueScript(
+        """
+        CREATE TABLE country (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
+        INSERT INTO country VALUES ('A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11')""");
+    Path file = cluster.getDirectory().resolve("_schema.json");
+    cluster.runCommand("schema", "export", file.toString()).assertSuccess();
+    assertThat(file).content().contains("The local table public.country starts empty");
+    cluster.runCommand("table", "add", "country").assertSuccess();
+    cluster.runCommand("wait").assertSuccess();
+    assertValues("SELECT count(*) FROM country", "1");
   }
 
   private static void assertValues(String query, String expected) throws Exception {

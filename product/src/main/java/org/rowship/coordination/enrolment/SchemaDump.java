@@ -5,7 +5,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.migration.SeededTables;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
@@ -119,6 +121,9 @@ public record SchemaDump(
             + policies.stream()
                 .map(PgDump.SubstitutePolicy::statement)
                 .collect(Collectors.joining("\n")),
-        policies.stream().map(PgDump.SubstitutePolicy::notice).toList());
+        Stream.concat(
+                policies.stream().map(PgDump.SubstitutePolicy::notice),
+                SeededTables.describeTables(connection).stream())
+            .toList());
   }
 }

@@ -237,6 +237,7 @@ public final class MigrationIssuer {
     int version = MigrationStore.readLastVersion(connection) + 1;
     obstacles.beginAttempt(connection);
     ScopeChecks.checkAddedTables(connection, change.addedTables());
+    SeededTables.checkAddedTables(connection, change.addedTables());
     if (options.isDryRun() && StatementKind.hasQueries(change.script())) {
       LocalSequences.restartSequences(connection);
     }

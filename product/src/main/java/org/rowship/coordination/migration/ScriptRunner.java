@@ -133,6 +133,7 @@ final class ScriptRunner {
     ScriptSession session = new ScriptSession(connection, role);
     execution.runStatements(session);
     session.finishScript();
+    SeededTables.recordTables(connection, change.script());
     Map<Integer, String> writtenTables = readWrittenTables(connection);
     writtenTables.keySet().removeAll(emptiedTableIds);
     if (!writtenTables.isEmpty()) {
