@@ -9,7 +9,10 @@ ran. `RESET ROLE` gave later objects to the agent. `SET DateStyle = German` clos
 the script's initial value. By reading, `RESET TimeZone` used to select each agent's own zone. `rowship.run_script` applies a date format only while the
 statement runs, and restores the client encoding. The path that ran a whole script is gone.
 
-**Test.** `ScriptEffectsIT.restoresTheSessionAfterEachStatement`.
+That was not enough for the reviewer's case, which my test had not mirrored: a new column's default was printed in the script's date format, and parsed again
+in the agent's. `rowship.record_migration_columns` now has fixed formats.
+
+**Test.** `ScriptEffectsIT.restoresTheSessionAfterEachStatement` and `addsColumnsWhoseDefaultsUseTheScriptsFormats`.
 
 **Cost.** Two round trips for each statement at each office.
 

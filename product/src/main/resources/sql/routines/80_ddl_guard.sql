@@ -103,8 +103,10 @@ BEGIN
     'cascades into local tables', ARRAY(SELECT rowship.get_local_cascades(relation)));
 END $$;
 
+-- The agent parses each default again, without the script's settings.
 CREATE OR REPLACE FUNCTION rowship.record_migration_columns() RETURNS void
-LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE sql SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3
+  SET lc_monetary = 'C' SET standard_conforming_strings = on AS $$
   INSERT INTO rowship.migration_column
   SELECT a.attrelid, a.attnum, coalesce(pg_get_expr(d.adbin, d.adrelid), pg_get_expr(y.typdefaultbin, 0))
   FROM pg_attribute a JOIN pg_type y ON y.oid = a.atttypid

@@ -245,6 +245,18 @@ final class ScriptEffectsIT {
     assertValues("SELECT count(*) FROM country", "1");
   }
 
+  @Test
+  void addsColumnsWhoseDefaultsUseTheScriptsFormats() throws Exception {
+    issueScript(
+        """
+        SET DateStyle = German; SET IntervalStyle = sql_standard; SET extra_float_digits = -5;
+        ALTER TABLE invoice ADD due_on date DEFAULT '03.04.2027', ADD delay interval DEFAULT '-1 2:00:00', ADD share float8 DEFAULT '0.123456789012345'""");
+    cluster.waitUntilConverged();
+    assertValues(
+        "SELECT concat_ws(' ', due_on, extract(epoch FROM delay)::int, share) FROM invoice",
+        "2027-04-03 -93600 0.123456789012345");
+  }
+
   private static void assertValues(String query, String expected) throws Exception {
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryStrings(office, query)).as(office).isEqualTo(List.of(expected));
