@@ -4,7 +4,7 @@
 
 **Cause.** `StepPlanner` compares a column's first and last type, but stored rows pass through each type between them.
 
-**Fix.** `TypeHistory` reads the types after each statement. Each step must be a widening, and none may have a larger scale than the first and the last:
+**Fix.** `TypeHistory` reads the types after each statement. Each must be a widening of the first, and none may have a larger scale than the first and the last:
 `int` to `numeric(14, 2)` to `numeric` stores 5.00, where a converted change has 5. A column that the script drops is exempt.
 
 **Test.** `ScriptEffectsIT.refusesScript` and `acceptsChangesThatKeepAllValues`.

@@ -10,9 +10,12 @@ office if the script or a function that it names has `setval`, and in each dry r
 
 Counting the ranged sequences too replaced their specific refusal by a general one in two tests, so they are exempt.
 
-**Test.** `ScriptEffectsIT.keepsALocalSequenceInADryRun`, `setsALocalSequenceAtEachOffice` and `refusesScript`.
+The fix of Q4 made a script run twice more often, and a tester of the fixes found seed rows with other IDs at the head office. Any repeated attempt, at any office,
+had that effect. So the sequences that a query names, also by their local table, are always restarted.
+
+**Test.** `ScriptEffectsIT.keepsALocalSequenceInADryRun`, `setsALocalSequenceAtEachOffice`, `givesSeedRowsTheSameKeysAfterARepeatedAttempt` and `refusesScript`.
 
 **Cost.** Such a migration blocks `nextval` on all local sequences while it runs.
 
-**Open.** A refused migration can leave a gap by `nextval`, as in plain PostgreSQL. The protection still depends on the text, so it misses a `setval` in a
+**Open.** The protection still depends on the text, so it misses a `setval` or `nextval` in a
 local table's existing trigger, or one whose name is computed, except in a dry run.

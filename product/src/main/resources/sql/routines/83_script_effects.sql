@@ -43,12 +43,17 @@ LANGUAGE sql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp SET jit = off S
       SELECT p.tableoid, p.oid, true FROM pg_proc caller JOIN pg_proc p ON p.oid >= 16384
         AND CASE WHEN strpos(lower(caller.prosrc), lower(p.proname)) > 0
           THEN caller.prosrc ~* ('(^|\W)' || regexp_replace(p.proname, '\W', '.', 'g') || '"?\s*\(')
-            AND rowship.is_application_object('pg_proc', p.oid, p.pronamespace) END
+            AND rowship.is_application_object('pg_proc', p.oid, p.pronamespace) AND EXISTS (
+              SELECT FROM pg_namespace n WHERE n.oid = p.pronamespace AND (n.oid = caller.pronamespace OR nspname = 'public' OR n.nspname IN (SELECT rolname FROM pg_roles)
+                OR strpos(lower(concat(caller.prosrc, caller.proconfig, ARRAY(SELECT setconfig::text FROM pg_db_role_setting))), lower(nspname)) > 0)) END
       WHERE (caller.tableoid, caller.oid) = (class_id, object_id)
       UNION ALL
       SELECT o.tableoid, o.oid, true FROM pg_proc caller JOIN pg_operator o ON o.oid >= 16384 AND strpos(caller.prosrc, oprname) > 0
       WHERE (caller.tableoid, caller.oid) = (class_id, object_id) OFFSET 0) called)
-  SELECT DISTINCT p.oid::regprocedure::text, md5(ROW(CASE WHEN is_named THEN p.oid::regprocedure END, prolang, prosrc, probin, proisstrict,
+  SELECT DISTINCT p.oid::regprocedure::text, md5(ROW(CASE WHEN is_named THEN p.oid::regprocedure END, prolang, probin, proisstrict,
+    -- White space counts only in literals, quoted names, comments and other languages.
+    CASE WHEN (SELECT lanname FROM pg_language WHERE oid = prolang) IN ('sql', 'plpgsql')
+      THEN btrim(regexp_replace(prosrc, $r$('[^']*'|"[^"]*"|\$\w*\$.*|--[^\r\n]*)|\s+$r$, '\1 ', 'g')) ELSE prosrc END,
     regexp_replace(concat(prosqlbody, proargdefaults), ':(location|stmt_location|stmt_len|list_start|list_end|rexpr_list_start|rexpr_list_end) -?\d+', '', 'g'),
     ARRAY(SELECT setting FROM unnest(proconfig) setting WHERE setting !~ '^search_path=' ORDER BY 1))::text)
   FROM callee JOIN pg_proc p ON (p.tableoid, p.oid) = (class_id, object_id)

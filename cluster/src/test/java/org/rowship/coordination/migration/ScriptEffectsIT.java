@@ -95,6 +95,8 @@ final class ScriptEffectsIT {
           ALTER TABLE invoice ALTER count TYPE numeric(14, 2); ALTER TABLE invoice ALTER count TYPE numeric | in one statement
           CALL add_numbering() | invoice_number
           CREATE SEQUENCE order_number; ALTER TABLE "sales order" ADD number int; ALTER TABLE "sales order" ALTER number SET DEFAULT nextval('order_number') | order_number
+          CREATE FUNCTION add_cent(numeric) RETURNS numeric IMMUTABLE RETURN $1; CREATE FUNCTION g(int) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT public.add_cent($1)'; ALTER TABLE invoice ADD g numeric GENERATED ALWAYS AS (g(count)) STORED; CREATE FUNCTION add_cent(int) RETURNS numeric IMMUTABLE RETURN 1 | function public.add_cent(integer)
+          INSERT INTO audit DEFAULT VALUES; SELECT 1 / 0 | division by zero
           SELECT setval('audit_id_seq', 77); SELECT 1 / 0 | division by zero
           SELECT setval('audit_id_seq', 77); DO $$ BEGIN PERFORM setval('audit_id_seq', 500); END $$ | changes rows, a sequence or a role
           ALTER TYPE stage OWNER TO former_owner; DO 'BEGIN REASSIGN OWNED BY former_owner TO CURRENT_USER; END' | PostgreSQL does not report
@@ -161,11 +163,17 @@ final class ScriptEffectsIT {
         .applyMigration(
             """
             CREATE OR REPLACE FUNCTION get_factor()   RETURNS numeric IMMUTABLE   RETURN 1.2;
+            CREATE OR REPLACE FUNCTION add_tax(net numeric) RETURNS numeric IMMUTABLE LANGUAGE plpgsql
+              AS E' BEGIN\\r\\n  RETURN net * public.get_factor();\\r\\nEND ';
+            CREATE FUNCTION get_factor(int) RETURNS int RETURN 1;
+            CREATE SCHEMA report; CREATE FUNCTION report.get_factor() RETURNS int RETURN 1;
+            CREATE FUNCTION scale_stage(stage, int) RETURNS int RETURN 1;
+            CREATE OPERATOR * (LEFTARG = stage, RIGHTARG = int, FUNCTION = scale_stage);
             ALTER FUNCTION add_tax SET search_path = public;
             ALTER FUNCTION fold_code RENAME TO fold_text;
             CREATE OR REPLACE FUNCTION get_prefix(text) RETURNS text IMMUTABLE RETURN left($1, 2);
             REINDEX INDEX rate_prefix;
-            ALTER TABLE invoice ALTER note TYPE varchar(7); ALTER TABLE invoice ALTER note TYPE text;
+            ALTER TABLE invoice ALTER note TYPE text; ALTER TABLE invoice ALTER note TYPE varchar(7);
             ALTER TABLE invoice ALTER weight TYPE int; ALTER TABLE invoice ALTER weight TYPE bigint; ALTER TABLE invoice DROP weight""",
             "--dry-run")
         .assertSuccess();
@@ -255,6 +263,15 @@ final class ScriptEffectsIT {
     assertValues(
         "SELECT concat_ws(' ', due_on, extract(epoch FROM delay)::int, share) FROM invoice",
         "2027-04-03 -93600 0.123456789012345");
+  }
+
+  /** The script runs twice at each office, since its words do not name the altered table. */
+  @Test
+  void givesSeedRowsTheSameKeysAfterARepeatedAttempt() throws Exception {
+    issueScript("CREATE TABLE status (id serial PRIMARY KEY)");
+    issueScript("INSERT INTO status DEFAULT VALUES; ALTER TABLE \"sales order\" ADD remark text");
+    cluster.waitUntilConverged();
+    assertValues("SELECT id FROM status", "1");
   }
 
   private static void assertValues(String query, String expected) throws Exception {

@@ -1,12 +1,13 @@
 package org.rowship.coordination.migration;
 
-import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -42,15 +43,38 @@ final class FunctionDependents {
       Map<String, String> current = dependent.functionNamesByDigest();
       Map<String, String> first =
           firstStatesById.getOrDefault(entry.getKey(), dependent).functionNamesByDigest();
-      Set<String> changedDigests = Sets.symmetricDifference(first.keySet(), current.keySet());
-      if (!changedDigests.isEmpty()) {
-        String digest = changedDigests.iterator().next();
+      String changedName = findChangedFunction(first, current);
+      if (changedName != null) {
         throw new IllegalArgumentException(
             "the migration changes the function %s, which %s calls, so a row's values or its validity would differ between offices; in this migration, drop that object, change the function, and create the object again, or give the new function another name"
-                .formatted(
-                    first.getOrDefault(digest, current.get(digest)), dependent.description()));
+                .formatted(changedName, dependent.description()));
       }
     }
+  }
+
+  /**
+   * A new function matches a string body by its name alone. It counts only as an overload that can
+   * take over an earlier function's calls.
+   */
+  private static @Nullable String findChangedFunction(
+      Map<String, String> first, Map<String, String> current) {
+    for (Map.Entry<String, String> function : first.entrySet()) {
+      if (!current.containsKey(function.getKey())) {
+        return function.getValue();
+      }
+    }
+    List<String> signatures =
+        first.values().stream().map(FunctionDependents::removeArgumentTypes).toList();
+    return current.entrySet().stream()
+        .filter(function -> !first.containsKey(function.getKey()))
+        .map(Map.Entry::getValue)
+        .filter(name -> signatures.contains(removeArgumentTypes(name)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static String removeArgumentTypes(String functionName) {
+    return functionName.replaceAll("(?<=[(,])[^(),]+", "_");
   }
 
   private Map<String, Dependent> readDependents(Set<String> omittedIds) throws SQLException {

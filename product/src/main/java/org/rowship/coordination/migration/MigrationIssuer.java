@@ -239,7 +239,7 @@ public final class MigrationIssuer {
     ScopeChecks.checkAddedTables(connection, change.addedTables());
     SeededTables.checkAddedTables(connection, change.addedTables());
     if (options.isDryRun() && StatementKind.hasQueries(change.script())) {
-      LocalSequences.restartSequences(connection);
+      LocalSequences.restartAllSequences(connection);
     }
     MigrationTransaction.Effect effect =
         transaction.issueChange(

@@ -29,7 +29,7 @@ final class RangedSequences {
 
   /**
    * Removes the bounds of the sequences that {@code script} may set, and restarts the {@link
-   * LocalSequences} if it may set one. That blocks their users.
+   * LocalSequences} that it may change. That blocks their users.
    */
   RangedSequences(Connection connection, String script) throws SQLException {
     this.connection = connection;
@@ -38,7 +38,9 @@ final class RangedSequences {
         ALTERATION.matcher(source).find() ? ScriptText.listNames(source) : new String[0];
     boolean callsSetval = SETVAL.matcher(source).find();
     if (callsSetval) {
-      LocalSequences.restartSequences(connection);
+      LocalSequences.restartAllSequences(connection);
+    } else {
+      LocalSequences.restartNamedSequences(connection, script);
     }
     for (long oid : Sql.queryLongs(connection, SEQUENCES, callsSetval, names)) {
       // This locks the sequence, so its next value is read afterwards.

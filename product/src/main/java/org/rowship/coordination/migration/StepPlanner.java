@@ -89,8 +89,10 @@ final class StepPlanner {
       if (before.constraints().stream()
           .noneMatch(
               earlier ->
-                  earlier.identity().equals(constraint.identity())
-                      || (isRetyped && earlier.description().equals(constraint.description())))) {
+                  constraint.functionDigests().containsAll(earlier.functionDigests())
+                      && (earlier.identity().equals(constraint.identity())
+                          || (isRetyped
+                              && earlier.description().equals(constraint.description()))))) {
         throw createRefusal(
             "a row that an offline office has saved could violate "
                 + constraint.description()

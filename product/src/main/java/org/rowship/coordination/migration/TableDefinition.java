@@ -44,7 +44,11 @@ record TableDefinition(
    * domain.
    */
   record Constraint(
-      String identity, int columnNumber, String description, boolean hasGeneratedColumn) {}
+      String identity,
+      int columnNumber,
+      String description,
+      boolean hasGeneratedColumn,
+      List<String> functionDigests) {}
 
   private static final String TARGET =
       "WITH target AS (SELECT ?::regclass AS relation), used AS (SELECT rowship.get_used_types(relation) AS type_oid FROM target) ";
@@ -89,18 +93,18 @@ record TableDefinition(
               a.attnotnull AND (member = relation OR NOT root.attnotnull) AS has_own_not_null
             FROM target, rowship.get_table_tree(relation) member, pg_attribute a JOIN pg_attribute root USING (attname)
             WHERE a.attrelid = member AND root.attrelid = relation)
-          SELECT concat_ws(' ', conrelid, conkey, regexp_replace(conbin::text, ':location -?\\d+', '', 'g'),
-              ARRAY(SELECT definition_digest FROM rowship.list_called_functions('pg_constraint', pg_constraint.oid) ORDER BY 1)),
-            min(column_number), 'the constraint ' || conname, bool_or(is_generated)
+          SELECT concat_ws(' ', conrelid, conkey, regexp_replace(conbin::text, ':location -?\\d+', '', 'g')),
+            min(column_number), 'the constraint ' || conname, bool_or(is_generated),
+            ARRAY(SELECT definition_digest FROM rowship.list_called_functions('pg_constraint', pg_constraint.oid))
           FROM pg_constraint LEFT JOIN attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-          WHERE contype = 'c' AND conrelid IN (SELECT attrelid FROM attribute) AND coninhcount = 0 GROUP BY 1, 3
+          WHERE contype = 'c' AND conrelid IN (SELECT attrelid FROM attribute) AND coninhcount = 0 GROUP BY 1, 3, 5
           UNION ALL
-          SELECT concat_ws(' ', 'not null', attrelid, attnum), column_number, 'NOT NULL on ' || attname, is_generated FROM attribute WHERE has_own_not_null
+          SELECT concat_ws(' ', 'not null', attrelid, attnum), column_number, 'NOT NULL on ' || attname, is_generated, '{}' FROM attribute WHERE has_own_not_null
           UNION ALL
-          SELECT 'domain not null ' || oid, min(column_number), 'NOT NULL on ' || oid::regtype, bool_or(is_generated)
+          SELECT 'domain not null ' || oid, min(column_number), 'NOT NULL on ' || oid::regtype, bool_or(is_generated), '{}'
           FROM used JOIN pg_type ON oid = type_oid LEFT JOIN attribute ON atttypid = type_oid WHERE typnotnull GROUP BY oid
           UNION ALL
-          SELECT 'domain ' || oid, 0, 'the constraint ' || conname, false FROM used, pg_constraint WHERE contypid = type_oid AND contype = 'c'
+          SELECT 'domain ' || oid, 0, 'the constraint ' || conname, false, '{}' FROM used, pg_constraint WHERE contypid = type_oid AND contype = 'c'
           """;
 
   static TableDefinition read(Connection connection, Table table) throws SQLException {
@@ -130,7 +134,11 @@ record TableDefinition(
             CONSTRAINTS,
             row ->
                 new Constraint(
-                    row.getString(1), row.getInt(2), row.getString(3), row.getBoolean(4)),
+                    row.getString(1),
+                    row.getInt(2),
+                    row.getString(3),
+                    row.getBoolean(4),
+                    Sql.getStrings(row, 5)),
             table.name());
     List<ConstraintNames.Entry> namedObjects =
         new ConstraintNames(connection, table.name()).readEntries();

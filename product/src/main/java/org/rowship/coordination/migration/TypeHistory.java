@@ -60,13 +60,10 @@ final class TypeHistory {
     // A numeric without a declared scale keeps the trailing zeros of an earlier one.
     int maxScale =
         Math.max(states.get(0).type().getScale(), states.get(states.size() - 1).type().getScale());
-    for (int index = 1; index < states.size(); index++) {
-      ColumnType type = states.get(index).type();
-      if (!states.get(index - 1).type().canWidenTo(type) || type.getScale() > maxScale) {
-        return false;
-      }
-    }
-    return true;
+    ColumnType firstType = states.get(0).type();
+    return states.stream()
+        .map(State::type)
+        .allMatch(type -> firstType.canWidenTo(type) && type.getScale() <= maxScale);
   }
 
   private Map<String, State> readStates(boolean isOwnOnly) throws SQLException {
