@@ -12,9 +12,11 @@ statement runs, and restores the client encoding. The path that ran a whole scri
 That was not enough for the reviewer's case, which my test had not mirrored: a new column's default was printed in the script's date format, and parsed again
 in the agent's. `rowship.record_migration_columns` now has fixed formats.
 
+A tester of the fixes found that a script with `SET client_encoding`, now accepted, blocked each office of release 0.4.0. While one exists, the head office refuses a
+script for which it had to restore the encoding, the date format, the role or a reset setting.
+
 **Test.** `ScriptEffectsIT.restoresTheSessionAfterEachStatement` and `addsColumnsWhoseDefaultsUseTheScriptsFormats`.
 
 **Cost.** Two round trips for each statement at each office.
 
-**Open.** Inside one block at the head office, a `SET lock_timeout` holds until the block's first execution ends. An office of release 0.4.0 keeps the old
-behavior, and cannot run a script that ends with a date format other than ISO until it is upgraded.
+**Open.** Inside one block at the head office, a `SET lock_timeout` holds until the block's first execution ends. An office of release 0.4.0 does not restore its lock timeout. If a head office of that release issues `RESET ROLE`, the later objects get another owner at the offices that are upgraded.

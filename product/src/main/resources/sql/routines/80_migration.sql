@@ -58,10 +58,12 @@ BEGIN
     date_style := '';
   ELSE
     SET DateStyle = ISO;
+    SET LOCAL rowship.has_restored_format = on;
   END IF;
   PERFORM pg_catalog.set_config('rowship.script_date_style', date_style, true);
   IF pg_catalog.textne(pg_catalog.current_setting('client_encoding'), 'UTF8') THEN
     SET client_encoding = 'UTF8';
+    SET LOCAL rowship.has_restored_format = on;
   END IF;
 END $$;
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.testing.TestCluster;
 
@@ -272,6 +273,24 @@ final class ScriptEffectsIT {
     issueScript("INSERT INTO status DEFAULT VALUES; ALTER TABLE \"sales order\" ADD remark text");
     cluster.waitUntilConverged();
     assertValues("SELECT id FROM status", "1");
+  }
+
+  @Test
+  void refusesWhatAnEarlierReleaseWouldRunDifferently() throws Exception {
+    cluster.waitUntilValue(
+        "head", "SELECT count(*) FROM rowship.office_release WHERE office_id = 2", 1);
+    cluster.executeAsAdmin(
+        "head", "UPDATE rowship.office_release SET format_version = 4 WHERE office_id = 2");
+    try {
+      for (String script :
+          List.of("SET client_encoding = LATIN1", "SET DateStyle = German", "RESET ROLE")) {
+        assertThatThrownBy(() -> issueScript(script)).hasMessageContaining("needs release 0.5.0");
+      }
+      issueScript("SET client_encoding = UTF8; SET lock_timeout = 0; RESET lock_timeout");
+    } finally {
+      cluster.executeAsAdmin(
+          "head", "UPDATE rowship.office_release SET format_version = " + FormatVersion.CURRENT);
+    }
   }
 
   private static void assertValues(String query, String expected) throws Exception {

@@ -24,6 +24,7 @@ final class ScriptChecks {
   private final TypeHistory typeHistory;
   private final StringBuilder acceptedScript = new StringBuilder();
   private final List<String> notices = new ArrayList<>();
+  private boolean needsFormat5;
 
   /** {@code script} is what the other offices run. {@code notices} say how it differs. */
   record Result(String script, List<String> notices) {}
@@ -66,9 +67,14 @@ final class ScriptChecks {
       throw new IllegalArgumentException(
           "CONCURRENTLY fails at an office whose materialized view is not populated; refresh the view without it, or after the migration");
     }
+    needsFormat5 = session.needsFormat5();
     functionDependents.checkFunctions();
     typeHistory.checkTypes();
     RestrictedSearchPath.checkForeignFunctions(connection);
+  }
+
+  boolean needsFormat5() {
+    return needsFormat5;
   }
 
   Result getResult() {

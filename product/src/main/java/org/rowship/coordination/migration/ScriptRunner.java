@@ -10,6 +10,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.database.SqlTokens;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.OfficeReleases;
 
 /** Runs a migration's script as the tables' owner, inside the caller's transaction. */
 final class ScriptRunner {
@@ -79,6 +80,11 @@ final class ScriptRunner {
     RangedSequences sequences = new RangedSequences(connection, change.script());
     ScriptChecks checks = new ScriptChecks(connection);
     runAsOwner(connection, change, session -> checks.runStatements(session, change.script()));
+    if (checks.needsFormat5()) {
+      OfficeReleases.requireFormat5(
+          connection,
+          "a script that resets a setting or its role, or sets an encoding or a date format,");
+    }
     List<String> changedNames = sequences.restoreRanges();
     if (!changedNames.isEmpty()) {
       throw new IllegalArgumentException(

@@ -52,6 +52,7 @@ final class ScriptSession {
   private final Map<String, String> agentSettings;
   private final Map<String, String> defaultSettings;
   private boolean isInPrefix = true;
+  private boolean hasRestoredDefault;
 
   /** Starts the script as {@code role}. */
   ScriptSession(Connection connection, String role) throws SQLException {
@@ -71,6 +72,14 @@ final class ScriptSession {
       defaultSettings.putAll(readSettings());
     }
     restoreSettings();
+  }
+
+  /** Returns whether an office before format 5 would run the statements so far differently. */
+  boolean needsFormat5() throws SQLException {
+    return hasRestoredDefault
+        || Sql.queryBoolean(
+            connection,
+            "SELECT pg_catalog.texteq(pg_catalog.current_setting('rowship.has_restored_format', true), 'on') IS TRUE");
   }
 
   /** Runs the deferred triggers, and returns to the agent's role and settings. */
@@ -100,6 +109,7 @@ final class ScriptSession {
           boolean isFixed = isInPrefix || AGENT_SETTING_NAMES.contains(name);
           if (isFixed ? !value.equals(settings.get(name)) : !settings.containsKey(name)) {
             corrections.put(name, value);
+            hasRestoredDefault |= !isFixed;
           }
         });
     if (corrections.isEmpty()) {
