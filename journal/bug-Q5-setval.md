@@ -13,9 +13,12 @@ Counting the ranged sequences too replaced their specific refusal by a general o
 The fix of Q4 made a script run twice more often, and a tester of the fixes found seed rows with other IDs at the head office. Any repeated attempt, at any office,
 had that effect. So the sequences that a query names, also by their local table, are always restarted.
 
+That tester also found that a sequence whose owner lacks `UPDATE` failed each such script, so those are skipped.
+
 **Test.** `ScriptEffectsIT.keepsALocalSequenceInADryRun`, `setsALocalSequenceAtEachOffice`, `givesSeedRowsTheSameKeysAfterARepeatedAttempt` and `refusesScript`.
 
 **Cost.** Such a migration blocks `nextval` on all local sequences while it runs.
 
 **Open.** The protection still depends on the text, so it misses a `setval` or `nextval` in a
-local table's existing trigger, or one whose name is computed, except in a dry run.
+local table's existing trigger, or one whose name is computed, except in a dry run. A block that restarts a sequence passes a dry run, and is then refused. So is
+one that reads `pg_sequences` after an insert has used that sequence.

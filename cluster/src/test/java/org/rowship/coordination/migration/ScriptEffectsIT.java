@@ -190,6 +190,8 @@ final class ScriptEffectsIT {
 
   @Test
   void setsALocalSequenceAtEachOffice() throws Exception {
+    cluster.execute(
+        "hub-1", "CREATE SEQUENCE locked; REVOKE UPDATE ON SEQUENCE locked FROM CURRENT_USER");
     issueScript("SELECT setval('audit_id_seq', 1234)");
     cluster.waitUntilConverged();
     assertValues(SEQUENCE_STATE, "(1234,t)");

@@ -17,6 +17,7 @@ final class LocalSequences {
       """
       SELECT c.oid::regclass::text FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid
       WHERE NOT rowship.has_office_range(s) AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
+        AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE')
         AND rowship.is_application_object('pg_class', 0, relnamespace)
         AND (?::name[] IS NULL OR relname = ANY (?::name[]) OR c.oid IN (
           SELECT unnest(ARRAY[objid, refobjid]) FROM pg_class t, LATERAL (
