@@ -281,6 +281,9 @@ final class ScriptEffectsIT {
   void refusesWhatAnEarlierReleaseWouldRunDifferently() throws Exception {
     cluster.waitUntilValue(
         "head", "SELECT count(*) FROM rowship.office_release WHERE office_id = 2", 1);
+    issueScript("COMMENT ON TABLE audit IS 'Waits until the head office is current'");
+    // The agent would restore the entry.
+    cluster.kill("head", ProcessKind.AGENT);
     cluster.executeAsAdmin(
         "head", "UPDATE rowship.office_release SET format_version = 4 WHERE office_id = 2");
     try {
