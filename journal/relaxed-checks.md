@@ -20,7 +20,7 @@ The chosen option also covers what no migration has announced: a restored office
 - The constraint holds all state. So a dump, an invitation's schema and a restored disk need no second record that could disagree.
 - A violating row is logged like an orphan, which already had the right life cycle: derived at each office, closed by a correction, and accepted by a resolution.
 - Before a script runs, the office takes the violating rows out, restores the constraints, and afterwards puts the rows back. Leaving the relaxed form in place would
-  break `DROP NOT NULL`, `ATTACH PARTITION` and `VALIDATE CONSTRAINT`. The head office detects a script's writes by a lock that this copy takes too, so it needs a temporary trigger.
+  break `DROP NOT NULL`, `ATTACH PARTITION` and `VALIDATE CONSTRAINT`.
 - The first version copied the whole table at an office whose own rows violate the migration. `ViolationQueries` now guesses the rows from the error and the script. A guess
   is safe because all copied rows return, and the whole table is the fallback. The lock time of neither version was measured.
 - A new unique constraint evicts at the origin, as it already did at each office that got the row after the migration.
@@ -32,6 +32,8 @@ The chosen option also covers what no migration has announced: a restored office
   that schema in its search path. The statements now add the schemas from `pg_depend`. The constraint monitor does not, so it reports no violation of such a check.
 - The head office refused a foreign key whose parent was one of the rows taken out. It now repeats such a script with the rows in place, unless it has a word that can act on
   a relaxed check. Putting the rows back around the one statement, as the other offices do, would be better, and was not built.
+- A block that guarded a `DROP COLUMN` against an incomplete backfill did not see the rows that were taken out, so a saved value was lost. A block's dynamic `DROP NOT NULL` named no
+  table, so the head office kept its relaxed check. The head office now takes rows out only for a script of pure DDL. Any other runs with the rows in place, and is refused if its DDL can act on a relaxed check.
 
 ## Release 0.4.0 in the network
 

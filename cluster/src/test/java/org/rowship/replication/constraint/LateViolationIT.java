@@ -134,6 +134,14 @@ class LateViolationIT {
     waitUntilConflicts("scan", "1 check_violation", "11 check_violation", "2 check_violation");
     assertRefused(cluster, "depot", "INSERT INTO scan VALUES (4, NULL, 1)", "23514", "code");
     cluster
+        .applyMigration(
+            "DO $$ BEGIN IF EXISTS (SELECT FROM scan WHERE code IS NULL) THEN RAISE 'incomplete backfill'; END IF; END $$; ALTER TABLE scan DROP kg")
+        .assertFailure("incomplete backfill");
+    cluster
+        .applyMigration(
+            "DO $$ BEGIN EXECUTE 'ALTER TABLE sc' || 'an ALTER code DROP NOT NULL'; END $$")
+        .assertFailure("has a relaxed check");
+    cluster
         .applyMigration("UPDATE scan SET kg = 1 WHERE false")
         .assertFailure("must not write rows");
 

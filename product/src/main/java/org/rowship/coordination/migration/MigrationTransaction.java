@@ -39,6 +39,7 @@ import org.rowship.storage.catalog.IndexFunctions;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.OfficeReleases;
+import org.rowship.storage.catalog.RelaxedChecks;
 import org.rowship.storage.catalog.SchemaVersionHistory;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.SequenceModes;
@@ -61,16 +62,7 @@ final class MigrationTransaction {
    * relaxed.
    */
   private static final ImmutableSet<String> RELAXED_CHECK_WORDS =
-      ImmutableSet.of(
-          "partition",
-          "like",
-          "inherits",
-          "identity",
-          "primary",
-          "validate",
-          "do",
-          "call",
-          "select");
+      ImmutableSet.of("partition", "like", "inherits", "identity", "primary", "validate");
 
   private final Connection connection;
   private final int officeId;
@@ -223,12 +215,14 @@ final class MigrationTransaction {
     TokenConditions conditions = new TokenConditions(connection);
     detachPartition(request, version, null);
     Savepoint start = connection.setSavepoint();
-    List<TableCopy> copies =
-        TableCopy.takeViolatingRows(
-            connection, catalog, activation == null ? request.script() : "");
-    for (TableCopy copy : copies) {
-      copy.setWritesRefused(true);
+    // A block or a query must see the violating rows, so the checks then stay relaxed.
+    boolean takesRows = activation == null && !StatementKind.hasQueries(request.script());
+    Set<Integer> relaxedTableIds = new TreeSet<>();
+    if (!takesRows) {
+      RelaxedChecks.readChecks(connection).forEach(check -> relaxedTableIds.add(check.tableId()));
     }
+    List<TableCopy> copies =
+        takesRows ? TableCopy.takeViolatingRows(connection, catalog, request.script()) : List.of();
     SchemaChange executed = activation == null ? request : request.withScript(activation);
     AtomicReference<ScriptChecks.Result> result =
         new AtomicReference<>(new ScriptChecks.Result("", List.of()));
@@ -253,6 +247,15 @@ final class MigrationTransaction {
     connection.releaseSavepoint(start);
     ScriptChecks.Result accepted = requireNonNull(result.get());
     SchemaChange change = activation == null ? request.withScript(accepted.script()) : request;
+    if (activation == null && !relaxedTableIds.isEmpty() && canActOnRelaxedCheck(change.script())) {
+      for (int tableId : AlteredTables.findAlteredIds(connection)) {
+        if (relaxedTableIds.contains(tableId)) {
+          throw new IllegalArgumentException(
+              "%s has a relaxed check, which this script's DDL could miss; correct the rows that violate it, or write that DDL as a migration without blocks, calls, queries and DML"
+                  .formatted(catalog.getTable(tableId).name()));
+        }
+      }
+    }
     if (!change.script().isEmpty()) {
       conditions.checkConditions(connection);
     }
@@ -261,9 +264,6 @@ final class MigrationTransaction {
     VersionVector seen = VisibleVersionVector.readVersionVector(connection);
     List<SchemaVersionStep> steps =
         adaptTables(definitions, change, version, migrationId, allowsConstraints, null);
-    for (TableCopy copy : copies) {
-      copy.setWritesRefused(false);
-    }
     admitRows(copies, false);
     if (!copies.isEmpty()) {
       MaterializedViews.refreshViews(connection, true);

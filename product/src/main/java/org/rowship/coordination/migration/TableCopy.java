@@ -18,7 +18,6 @@ import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.constraint.DuplicateAdmission;
 import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.storage.catalog.Catalog;
-import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.RelaxedChecks;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableReader;
@@ -54,10 +53,6 @@ final class TableCopy {
       FROM rowship.replicated_table, rowship.get_table_tree(relation) member JOIN pg_trigger ON tgrelid = member
       WHERE table_id = ? AND tgenabled IN ('A', 'R')
       """;
-
-  private static final String CREATE_WRITE_GUARD =
-      "CREATE TRIGGER rowship_copy_guard BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION rowship.refuse_statement('a migration runs at every office, so it must not write rows of a replicated table')";
-  private static final String DROP_WRITE_GUARD = "DROP TRIGGER IF EXISTS rowship_copy_guard ON %s";
 
   /** Each guess repeats the script. */
   private static final int MAX_GUESS_COUNT = 8;
@@ -245,17 +240,6 @@ final class TableCopy {
         "INSERT INTO %1$s %2$s FROM %3$s t WHERE %4$s; DELETE FROM %3$s t WHERE %4$s"
             .formatted(name, selectClause, relationName, condition);
     runWithoutTriggers(() -> Sql.execute(connection, script));
-  }
-
-  /**
-   * Adds or drops triggers that refuse each write of the table. A script's writes are otherwise
-   * known by a lock, which this copy has taken too.
-   */
-  void setWritesRefused(boolean isRefused) throws SQLException {
-    for (String member : DdlGuard.getTableTree(connection, readCurrentTable().name())) {
-      Sql.execute(
-          connection, (isRefused ? CREATE_WRITE_GUARD : DROP_WRITE_GUARD).formatted(member));
-    }
   }
 
   Table readCurrentTable() throws SQLException {
