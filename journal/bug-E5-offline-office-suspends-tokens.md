@@ -10,6 +10,8 @@
 The record counts only if the database is a copy and the directory is not. It is also void if another office knows a marker that it does not count. It is written every 250 ms
 if a link has opened or closed. A first design used it after any sign of a restore, which would have trusted the old record of a rolled-back volume.
 
+The tester of this fix found that a second restore trusted the record from before the first, although the suspended session between them had shipped an edit. A session now deletes the file once it has read it.
+
 **Tests.** `RebootedTokensIT` and `RecoveryScopeTest.offlineDepotBehindAFencedHubDelaysNoOtherOfficesTokens`. The run on 40 hosts was not repeated.
 
 **What remains.** In each of these cases, the offline office can have the only copy of a grant or an edit, and no online disk shows whether it does. `office vouch` overrides them.

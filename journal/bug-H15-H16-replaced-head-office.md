@@ -20,8 +20,12 @@ A retirement or a halt ends the confirmation.
 
 **Tests.** `FenceIT.hubFromBeforeTheFenceHaltsAfterItHasMetTheOldHeadOffice`, which now needs `office vouch` to reach its halt, `RunningHeadPromotionIT` and `HeadConfirmationTest`.
 
-**Cost.** After a database start, the head office ships one round trip later, and its receipts need the agent and one child. If all connected children are restored or new, and another is offline,
+**Cost.** After a database start, the head office ships one round trip later, and its receipts need the agent and one linked office. If all connected offices are restored, and another is offline,
 its changes wait for that one or for `office vouch`.
+
+**Two regressions of the first version**, found by the tester of this fix. Only children counted, so a rebooted head office shipped nothing to a depot whose fallback it is, while the hub was down.
+A promotion fences those depots too, so any linked office now counts. And a joining hub answered as restored while an invited one was awaited, so it got no first copy.
+An office without rows now counts as current, and an office that has never connected is not awaited. `HeadConfirmationTest` covers the depot and the invited office.
 
 **What remains.** An old head office whose database has kept running is confirmed, as its tokens are usable. A child of release 0.4.0 cannot state a restore, so it counts as current.
 So does a child whose volume was rolled back without a sign.

@@ -148,6 +148,8 @@ class RebootedTokensIT {
     incrementOnlyAtDepot();
     Waits.waitUntilAsserted(() -> assertThat(readOpenIds()).doesNotContain(3));
     restoreHubDatabase(disk);
+    cluster.waitUntilValue("hub-1", "SELECT pending_ids FROM rowship.token_resumption", "{3}");
+    assertThat(getHubDirectory().resolve(OfficeDirectory.LINKS_FILE)).doesNotExist();
     assertWaitsForDepot(2);
   }
 

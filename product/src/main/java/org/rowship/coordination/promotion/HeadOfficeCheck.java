@@ -22,6 +22,8 @@ public final class HeadOfficeCheck {
 
   private static final Endpoint<Boolean, Boolean> IS_DISK_CURRENT =
       new Endpoint<>("promotion/is-disk-current", Boolean.class, Boolean.class);
+  private static final String SELECT_INVITED =
+      "SELECT id FROM rowship.office EXCEPT SELECT office_id FROM rowship.office_release";
   private static final int MIN_FORMAT = 5;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
@@ -47,7 +49,7 @@ public final class HeadOfficeCheck {
                         connection ->
                             Sql.queryBoolean(
                                 connection,
-                                "SELECT rowship.are_tokens_usable() OR EXISTS (TABLE rowship.current_disk)")));
+                                "SELECT rowship.are_tokens_usable() OR EXISTS (TABLE rowship.current_disk) OR NOT (SELECT has_rows FROM rowship.local_state)")));
   }
 
   /** One thread calls this periodically. */
@@ -56,6 +58,8 @@ public final class HeadOfficeCheck {
       return;
     }
     context.guard().getReadyPeerFormats().forEach(this::requestAnswer);
+    confirmation.setInvitedIds(
+        context.pool().call(connection -> Sql.queryInts(connection, SELECT_INVITED)));
     boolean isConfirmed = confirmation.isConfirmed(context.replication().getTopology());
     if (isConfirmed) {
       context.pool().run(TokenResumption::confirmHead);

@@ -30,6 +30,8 @@ public final class LinkRecordFile {
     this.markers = markers;
     file = new StateFile<>(directory.resolve(OfficeDirectory.LINKS_FILE), LinkRecord.class);
     initial = file.read().orElse(null);
+    // A suspended session ships changes, and does not update the record.
+    file.delete();
   }
 
   /** Writes the record if a link has opened or closed. The office must have all its own changes. */

@@ -26,9 +26,22 @@ class HeadConfirmationTest {
   }
 
   @Test
-  void restoredChildrenMustAllAnswerAndADepotProvesNothing() {
-    confirmation.recordAnswer(3, false);
+  void depotThatUsesTheHeadOfficeAsItsFallbackSuffices() {
     confirmation.recordAnswer(4, true);
+    assertThat(confirmation.isConfirmed(TOPOLOGY)).isTrue();
+  }
+
+  @Test
+  void invitedChildNeedNotAnswer() {
+    confirmation.setInvitedIds(List.of(2));
+    assertThat(confirmation.isConfirmed(TOPOLOGY)).isFalse();
+    confirmation.recordAnswer(3, false);
+    assertThat(confirmation.isConfirmed(TOPOLOGY)).isTrue();
+  }
+
+  @Test
+  void restoredChildrenMustAllAnswer() {
+    confirmation.recordAnswer(3, false);
     assertThat(confirmation.isConfirmed(TOPOLOGY)).isFalse();
     assertThat(confirmation.getAwaitedIds(TOPOLOGY)).containsExactly(2);
     confirmation.recordAnswer(2, false);
