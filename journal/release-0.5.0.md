@@ -1,0 +1,47 @@
+# Release 0.5.0: what was landed, and how it was checked
+
+## The problem
+
+Two large sets of changes had failed CI, so no user had their fixes. They still called themselves format 4, although 0.4.0 was released with that number.
+[The upgrade to format 5](upgrade-format-5.md) has what that had broken. They also released new features, which are now [switched off](experiments/unreleased/README.md).
+The console still folds its overview above 50 offices, because that has no switch.
+
+Before any new fix, those changes passed the cases of H1, H4 and E4, and one case each of J1, E9, E11 and V2. All other cases of the known bugs failed.
+
+## CI
+
+| Cause of a failure | Evidence | Change |
+|---|---|---|
+| `ConstraintIT.checksLargeRowsInBoundedMemory` timed out | It printed the message of Y3 | [The monitor's pause has a limit](bug-Y3-constraint-monitor-pause.md) |
+| 20 clusters at once overloaded 32 cores | A cluster keeps 2 to 3 cores busy, and the median load average was 93 | 12 run at once. The old number is the stress test |
+| `PartitionExpiryIT.refusesWhatCannotExpire` | It expected a hint at an unreleased command | It expects the released messages |
+| `MembershipIT.keepsLateEditsOfRetiredOfficeInConflictLog` | It expected the false conflict of H17 | It expects no such loser, and the row's last value |
+
+The run that found the last two had a load average of 130 to 220, and no timeout among 1,612 integration tests.
+
+**Why the suite grew from 13 to 22 minutes is only partly traced.** It gained over 20 integration test classes and 200 unit tests, and its simulations run beside the clusters. The benchmark below used no more CPU time than with 0.4.0.
+
+## The cost of the changes
+
+Three offices on an otherwise idle machine of 32 cores, with 0.4.0 and 0a90a2f6 in turn. Each run ended with right copies.
+
+```sh
+rowship bench --offices 3 --rows 2600000 --backlog-rows 2000000 --missed-rows 0 --conflict-share 0 --transaction-rows 100 --rate 3000 --delay-ms 8
+```
+
+| | 0.4.0 | 0a90a2f6 |
+|---|---|---|
+| Catch-up, s | 13.1 / 23.1 / 14.1 | 26.7 / 13.7 / 18.8 |
+| Live p99 meanwhile, ms | 227 / 440 / 237 | 215 / 253 / 422 |
+| Local commit p99 meanwhile at the median office, ms | 71 / 39 / 134 | 60 / 12 / 25 |
+| CPU time of the whole run, s | 1,091 / 1,260 / 979 | 1,024 / 1,015 / 1,138 |
+| Time that its cores waited for the host, s | 1 / 761 / 1 | 1 / 71 / 165 |
+
+The catch-up of 26.7 s had no such waits, so it is a real slowdown. The suspect is the backlog's throttle, which trades catch-up time for commit latency. That was not tested.
+
+## What the fixes' testers found
+
+Each fix got a tester who had not written it. Four of them found 15 faults in the fixes, and 14 of those were regressions. The files of the bugs describe them.
+The repairs of those faults had no further tester. Nor had the fixes of H9 and H13.
+
+A wrong guess: the first full test run was started beside eight other workers, to find races early. It slowed everyone, and was stopped without a finding.
