@@ -75,6 +75,7 @@ and *witness* for history sample.
 
 ## Conflicts and tokens
 
+- [Relaxed checks](relaxed-checks.md): a late row that violates a new constraint stays in its table.
 - [Version numbers](version-numbers.md): an edit claims the next number and names its base, and the parent confirms it.
 - [Constraints](constraints.md): a table holds colliding rows greedily by rank, and evicted rows can return.
 - [Destroyed changes](destroyed-changes.md): a probe of all offices, not a timeout, decides that a base is lost.
@@ -151,6 +152,8 @@ and *witness* for history sample.
 - [Operations review](operations-review.md): faults in migrations, constraints and verification.
 - [Speed review](speed-review.md): faults that the asynchronous log and pipelining had introduced.
 - [Unflushed state](unflushed-state.md): reports that a crash could have made untrue.
+- [Release 0.5.0](release-0.5.0.md): why CI had failed, what the changes cost, and what their testers found.
+- [The upgrade to format 5](upgrade-format-5.md): what a build had broken while it still called itself format 4.
 - [Final check of 0.4.0](final-check-0.4.0.md): histories with all features, and what did not run.
 - [Final review of 0.1.0](final-review.md): faults in that release's last changes.
 - [History checks in the simulation](history-simulation.md): what running them there found.
@@ -160,7 +163,8 @@ and *witness* for history sample.
 
 ## Bugs
 
-An ID names the class: L for lost data, S for security, C for crashes and stops, W for wrong answers, T for stalls and X for tests.
+An ID names the class: L for lost data, S for security, C for crashes and stops, W for wrong answers, T for stalls and X for tests. The IDs of 0.5.0 have H for lost edits,
+J for rejected rows, Q for migrations, E for stops, V for wrong answers, Y for limits of scale, and N for later finds.
 
 - [L1](bug-L1-provisional-eviction.md): an insert destroyed a provisionally evicted row.
 - [L2](bug-L2-internal-writes.md): Rowship's own writes fired replica triggers.
@@ -364,3 +368,32 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [One port for two listeners](join-port-collision.md): a new office never connected.
 - [C346](bug-C346-false-disputes.md): disputes and false conflicts without a rollback.
 - [L20](bug-L20-compound-faults.md): a rollback beside moves or several restores, the markers that find it, and what remains open.
+- [E1](bug-E1-false-clone.md): a stall halted a depot as "another copy".
+- [E3 (C401)](bug-E3-promotion-waits-for-dead-office.md): a promotion waited for a destroyed office.
+- [E5](bug-E5-offline-office-suspends-tokens.md): one offline office suspended other offices' tokens.
+- [E7, N2](bug-E7-open-invitation.md): an open invitation counted as an old release.
+- [H11](bug-H11-trigger-sequence.md): a migration's trigger drew equal keys at each office.
+- [H13](bug-H13-copy-of-old-backup.md): a staging copy of an older release's backup deleted production rows.
+- [H15 and H16](bug-H15-H16-replaced-head-office.md): a replaced head office kept acting as one.
+- [H17](bug-H17-successive-late-edits.md): successive late edits of one row became false conflicts.
+- [H18](bug-H18-volume-rollback.md): a rolled-back volume resumed its tokens.
+- [H2 and H3](bug-H2-H3-stale-revocations.md): the head office revoked tokens on stale rows.
+- [H3](bug-H3-second-retirement.md): a second retirement restored the losers of the first.
+- [H4](bug-H4-edits-behind-unshipped-migration.md): late edits behind an unshipped migration.
+- [H5](bug-H5-cascading-resolution.md): keeping all losers deleted rows that were saved after the conflict.
+- [H6 and H7](bug-H6-H7-second-database.md): an office's second database kept its authority.
+- [H8](bug-H8-writes-during-restore.md): edits during `pg_restore` never replicated.
+- [H9](bug-H9-relayed-late-edits.md): a restored hub relayed a retired office's edits at their full rank.
+- [A set-aside undid valid edits, deleted rows and made false conflicts (J1 to J9)](bug-J1-set-aside-undoes-edits.md)
+- [N1](bug-N1-concurrent-refresh.md): a concurrent refresh was refused at a head office with a replicated migration history.
+- [N3](bug-N3-inexact-built-in-types.md): a `jsonpath` changed its meaning at other offices, and some values blocked their origin.
+- [N4](bug-N4-regconfig-under-trigger.md): a `regconfig` value blocked replication under a replica trigger.
+- [Q1](bug-Q1-reassign-owned-in-block.md): a block lost its `REASSIGN OWNED`, so its `DROP OWNED` dropped a column.
+- [Q2](bug-Q2-replaced-function.md): replacing a generated column's function made copies differ.
+- [Q3](bug-Q3-narrowing-before-widening.md): a narrowing before a widening made copies differ.
+- [Q4](bug-Q4-skipped-obstacles.md): a call or a quoted name skipped the obstacle checks.
+- [Q5](bug-Q5-setval.md): `setval` survived a dry run, or acted only at the head office.
+- [Q6](bug-Q6-script-settings.md): a script changed the agent's session.
+- [Q7](bug-Q7-seed-rows.md): a migration's rows were multiplied by `table add`, or missing after a join.
+- [Y3](bug-Y3-constraint-monitor-pause.md): the constraint monitor paused without a limit.
+- [Offices listed different open conflicts after three key changes](bug-operator-4-three-key-changes.md)

@@ -3,9 +3,6 @@
 
 import concurrent.futures
 import io
-import os
-import re
-import shutil
 import subprocess
 import sys
 import time
@@ -14,10 +11,10 @@ import psycopg2
 
 from documented_support import (
     CHAIN, CONVERGENCE_SECONDS, DEPOT_A, FOUR_OFFICES, HEAD, HUB_A, HUB_B, SmallCluster, TWO_OFFICES, accept_refusal, build_acquire_sql,
-    build_seed_sql, copy_disk, create_base_backup, expire_log, get_item_value, insert_padding, poll_condition, replace_port, require_condition,
-    restore_data_directory, restore_disk, roll_back_volume, start_agents, start_database_with_environment, start_office, start_unless_refused,
-    stop_agents, update_items)
-from harness import CASES, ITEM_SCHEMA, assert_equal, assert_exercised, assert_true, find_free_ports, format_line, run_cases
+    build_seed_sql, copy_disk, create_base_backup, expire_log, get_item_value, insert_padding, poll_condition, require_condition,
+    restore_data_directory, restore_disk, start_agents, start_database_with_environment, start_office, start_unless_refused, stop_agents, stop_office,
+    update_items)
+from harness import CASES, ITEM_SCHEMA, assert_equal, assert_exercised, assert_true, format_line, run_cases
 
 OTHER_SCHEMA = "CREATE TABLE other_item (id bigint PRIMARY KEY DEFAULT rowship.next_key(), value text);"
 
@@ -30,63 +27,6 @@ def add_case(name, description, function, *arguments):
 
     run_case.__doc__ = description
     CASES[name] = run_case
-
-
-class PreviousReleaseCluster(SmallCluster):
-    """A cluster that release 0.3.0 creates and runs until upgrade_offices."""
-
-    def run_command(self, *arguments, **options):
-        if arguments[:2] != ("cluster", "up"):
-            return super().run_command(*arguments, **options)
-        assert_exercised(os.environ.get("ROWSHIP_0_3_0"), "ROWSHIP_0_3_0 is not set; it must name the executable of release 0.3.0")
-        return subprocess.run([os.environ["ROWSHIP_0_3_0"], *map(str, arguments), "--directory", self.directory],
-                              stdin=subprocess.DEVNULL, capture_output=True, timeout=300, check=True)
-
-    def upgrade_offices(self):
-        for office in self.offices:
-            stop_agents(self, office)
-            start_agents(self, office)
-            require_condition(lambda: self.run_command("upgrade", "--office", office, check=False, environment={
-                "ROWSHIP_DATABASE": self.urls[office]["admin_url"]}).returncode == 0, f"the upgrade of {office}")
-        self.assert_converged()
-
-
-def copy_office(cluster, office, copy_name):
-    """Starts a server on a base backup of office, and copies the office's directory. The copy dials its parent directly."""
-    database_port, admin_port = find_free_ports(2)
-    data_directory = create_base_backup(cluster, office, f"{copy_name}-postgres")
-    (data_directory / "postgresql.auto.conf").write_text(f"port = {database_port}\n")
-    cluster.start_server(data_directory, cluster.postgres_bin)
-    cluster.urls[copy_name] = {key: replace_port(url, database_port) for key, url in cluster.urls[office].items()}
-    directory = cluster.added_directories[copy_name] = cluster.root / copy_name
-    shutil.copytree(cluster.directory / office, directory, ignore=shutil.ignore_patterns("postgres"))
-    settings = replace_port((directory / "office.yaml").read_text(), database_port)
-    settings = re.sub(r"(?m)^(listen|admin_listen|socks_proxy|cluster_directory):.*\n", "", settings)
-    (directory / "office.yaml").write_text(f"{settings}admin_listen: 127.0.0.1:{admin_port}\n")
-
-
-def run_staging_copy(is_backup_old):
-    with PreviousReleaseCluster(TWO_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(100)) as cluster:
-        if is_backup_old:
-            copy_office(cluster, HUB_A, "staging")
-        cluster.upgrade_offices()
-        if not is_backup_old:
-            copy_office(cluster, HUB_A, "staging")
-        cluster.run_sql("staging", "DELETE FROM item")
-        stop_agents(cluster, HUB_A)
-        cluster.start_added_agent("staging")
-        poll_condition(lambda: cluster.added_agents["staging"].poll() is not None or cluster.get_value(HEAD, "SELECT count(*) FROM item") < 100, 100)
-        cluster.kill_added_agent("staging")
-        last_log_line = format_line((cluster.root / "staging-agent.log").read_text().strip().splitlines()[-1], 300)
-        start_agents(cluster, HUB_A)
-        cluster.assert_converged()
-        cluster.assert_rows("SELECT count(*) FROM item", [(100,)])
-        return f"the offices have their 100 rows; last log line of the copy: {last_log_line}"
-
-
-add_case("staging_copy_of_old_backup", "A staging copy of a backup from before the upgrade ships no deletes while its office is offline.",
-         run_staging_copy, True)
-add_case("staging_copy_of_old_backup_control", "A copy from after the upgrade ships none.", run_staging_copy, False)
 
 
 def run_stale_save(counter_column, stale_statement):
@@ -279,52 +219,50 @@ def assert_token_usable(cluster, office, key, subject):
     return f"{office} wrote the row"
 
 
-def run_restored_hub(is_depot_offline):
-    with SmallCluster(CHAIN, ITEM_SCHEMA, ["item"], build_seed_sql(1), token_tables=["item"]) as cluster:
-        cluster.run_sql(HUB_A, build_acquire_sql("item", 1, 30), "UPDATE item SET value = 'before backup'")
+def run_rebooted_head(is_hub_offline):
+    with SmallCluster(FOUR_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(1), token_tables=["item"]) as cluster:
+        cluster.run_sql(HUB_A, build_acquire_sql("item", 1, 30), "UPDATE item SET value = 'before reboot'")
         cluster.assert_converged()
-        if is_depot_offline:
-            stop_agents(cluster, DEPOT_A)
-        restore_data_directory(cluster, HUB_A, create_base_backup(cluster, HUB_A, "backup"))
-        start_office(cluster, HUB_A)
-        return assert_token_usable(cluster, HEAD, 1, "head and the holder hub-1 are connected, but the token does not move")
+        if is_hub_offline:
+            stop_agents(cluster, HUB_B)
+        stop_office(cluster, HEAD)
+        start_office(cluster, HEAD)
+        return assert_token_usable(cluster, DEPOT_A, 1, "head, the holder hub-1 and depot-1 are connected, but the token does not move")
 
 
-add_case("restored_hub_with_offline_depot", "A restored hub's token moves to head while one of its depots is offline.", run_restored_hub, True)
-add_case("restored_hub_with_offline_depot_control", "It moves while the depot is online.", run_restored_hub, False)
+add_case("rebooted_head_with_offline_hub", "After a reboot of head, a token moves between two online offices while another hub is offline.",
+         run_rebooted_head, True)
+add_case("rebooted_head_with_offline_hub_control", "It moves while that hub is online.", run_rebooted_head, False)
 
 
-def run_volume_rollback(is_recognized):
-    with SmallCluster(CHAIN, ITEM_SCHEMA, ["item"], build_seed_sql(1), token_tables=["item"]) as cluster:
-        cluster.run_sql(HUB_A, build_acquire_sql("item", 1, 30), "UPDATE item SET value = 'start'")
-        cluster.assert_converged()
+def run_stolen_office(is_head_offline):
+    with SmallCluster(CHAIN, ITEM_SCHEMA, ["item"], build_seed_sql(100)) as cluster:
         disk_directory = copy_disk(cluster, HUB_A)
         cluster.assert_converged()
-        require_condition(lambda: cluster.get_value(HUB_A, """SELECT is_writable FROM rowship.get_token_status('item', '{"id": 1}')"""), "the token")
-        cluster.assert_converged()
-        stop_agents(cluster, HEAD)
-        cluster.run_sql(HUB_A, "UPDATE item SET value = value || ', first edit'")
-        require_condition(lambda: get_item_value(cluster, DEPOT_A, 1) == "start, first edit", "the first edit at depot-1")
         stop_agents(cluster, DEPOT_A)
-        (restore_disk if is_recognized else roll_back_volume)(cluster, HUB_A, disk_directory)
-        start_agents(cluster, HEAD)
-        start_office(cluster, HUB_A)
-
-        def try_second_edit():
-            return not cluster.try_sql(HUB_A, "UPDATE item SET value = value || ', second edit'")
-
-        is_written = poll_condition(try_second_edit, 20)
-        start_agents(cluster, DEPOT_A)
-        if not is_written:
-            require_condition(try_second_edit, "the second edit")
+        cluster.run_command("office", "retire", DEPOT_A, "--refuse-late-edits")
+        cluster.offices.remove(DEPOT_A)
         cluster.assert_converged()
-        cluster.assert_rows("SELECT value, (SELECT count(*) FROM rowship.conflict) FROM item", [("start, first edit, second edit", 0)])
-        return "the protected row has both edits"
+        cluster.run_sql(DEPOT_A, "DELETE FROM item")
+        if is_head_offline:
+            stop_agents(cluster, HEAD)
+        restore_disk(cluster, HUB_A, disk_directory)
+        start_office(cluster, HUB_A)
+        cluster.run_sql(HUB_A, "INSERT INTO item VALUES (1000, 'after retirement')")
+        start_agents(cluster, DEPOT_A, check=False)
+        has_read = poll_condition(lambda: get_item_value(cluster, DEPOT_A, 1000), 40)
+        time.sleep(2)
+        start_agents(cluster, HEAD)
+        cluster.assert_converged()
+        row_count = cluster.get_value(HEAD, "SELECT count(*) FROM item WHERE id <= 100")
+        assert_true(not has_read and row_count == 100, f"the retired depot-1 has received a later row: {has_read}; head keeps {row_count} of the "
+                                                       f"100 rows that it deleted; conflicts: {cluster.get_value(HEAD, 'SELECT count(*) FROM rowship.conflict')}")
+        return "the retired office neither reads nor writes"
 
 
-add_case("volume_rollback_protected_conflict", "After the rollback of a hub's volume, its protected row keeps an edit that only an offline depot has.",
-         run_volume_rollback, False)
-add_case("volume_rollback_protected_conflict_control", "It keeps that edit after a restore by file copy.", run_volume_rollback, True)
+add_case("restored_hub_admits_retired_office", "An office retired with --refuse-late-edits stays out after its hub's whole disk is restored offline.",
+         run_stolen_office, True)
+add_case("restored_hub_admits_retired_office_control", "It stays out if head is online.", run_stolen_office, False)
 
 
 def run_clock_step(agent_state, statement):

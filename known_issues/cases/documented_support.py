@@ -9,7 +9,7 @@ import time
 
 import psycopg2
 
-from harness import CheckFailed, Cluster, ScenarioNotExercised, assert_exercised, build_random_text_sql, find_free_ports, format_line, wait_until
+from harness import CheckFailed, Cluster, ScenarioNotExercised, assert_exercised, build_random_text_sql, format_line, wait_until
 
 HEAD, HUB_A, HUB_B, DEPOT_A = "head", "hub-1", "hub-2", "depot-1"
 TWO_OFFICES, CHAIN, TWO_HUBS, FOUR_OFFICES = (HEAD, HUB_A), (HEAD, HUB_A, DEPOT_A), (HEAD, HUB_A, HUB_B), (HEAD, HUB_A, HUB_B, DEPOT_A)
@@ -123,10 +123,6 @@ def expire_log(cluster, office, origin_office_id, end_time):
     require_condition(lambda: not cluster.get_value(office, query, is_admin=True), f"the expiry of the log at {office}", 150)
 
 
-def replace_port(url, port):
-    return re.sub(r":\d+/", f":{port}/", url)
-
-
 def create_base_backup(cluster, office, name):
     data_directory = cluster.create_server_directory(name)
     cluster.run_client_program("pg_basebackup", cluster.urls[office]["admin_url"], "-D", data_directory, "--checkpoint=fast", "--no-sync")
@@ -154,17 +150,6 @@ def restore_disk(cluster, office, disk_directory):
     stop_office(cluster, office)
     shutil.rmtree(cluster.directory / office)
     disk_directory.rename(cluster.directory / office)
-
-
-def roll_back_volume(cluster, office, disk_directory):
-    """Like restore_disk, but files that never change keep their inodes and change times, as after the rollback of a volume."""
-    stop_office(cluster, office)
-    directory = cluster.directory / office
-    subprocess.run(["find", directory, "-type", "f", "!", "-name", "PG_VERSION", "!", "-path", "*/tls/*", "-delete"], check=True)
-    for source in disk_directory.rglob("*"):
-        target = directory / source.relative_to(disk_directory)
-        if not target.exists():
-            subprocess.run(["cp", "-a", source, target], check=True) if source.is_dir() else source.rename(target)
 
 
 def start_database_with_environment(cluster, office, *assignments):

@@ -4,18 +4,9 @@
 import sys
 
 from harness import assert_exercised, assert_true, format_line, register_case, run_cases
-from reports_support import HEAD, Refused, add_tables, create_cluster, get_output
+from reports_support import HEAD, add_tables, create_cluster
 
 SHIPMENT_SCHEMA = "CREATE TABLE shipment (id bigint PRIMARY KEY, status text);"
-
-
-def try_migration(cluster, sql):
-    """Returns the message if schema apply refuses sql. Otherwise waits until every office has run it, and returns None."""
-    result = cluster.apply_migration(sql, check=False)
-    if result.returncode != 0:
-        return format_line(get_output(result))
-    cluster.assert_converged()
-    return None
 
 
 def run_direct_tool_migration(history_table, history_columns, history_values, office=HEAD, ddl="CREATE TABLE carrier (id bigint PRIMARY KEY)"):
@@ -47,40 +38,6 @@ def check_prisma_history_table_control():
     """With Flyway's history table, the same DDL is refused."""
     return run_direct_tool_migration("flyway_schema_history", "installed_rank int PRIMARY KEY, checksum int, installed_by text",
                                      "(installed_rank, checksum, installed_by) VALUES (1, 2, 'app')")
-
-
-def run_seed_rows(columns, is_seed_in_migration=True):
-    """Creates the table unit with columns, inserts two rows that name only the column name, and replicates the table."""
-    seed = "INSERT INTO unit (name) VALUES ('kg'), ('t');"
-    with create_cluster() as cluster:
-        if refusal := try_migration(cluster, f"CREATE TABLE unit ({columns});" + (seed if is_seed_in_migration else "")):
-            assert_true(is_seed_in_migration, f"unexpected refusal: {refusal}")
-            return refusal
-        if not is_seed_in_migration:
-            cluster.run_sql(HEAD, seed)
-        try:
-            add_tables(cluster, "unit")
-        except Refused as refusal:
-            assert_true(is_seed_in_migration, f"unexpected refusal: {refusal}")
-            return format_line(refusal)
-        cluster.assert_rows("SELECT name FROM unit ORDER BY name", [("kg",), ("t",)])
-        cluster.assert_rows("SELECT count(*) FROM rowship.conflict WHERE state = 'open'", [(0,)])
-        return "each seed row exists once, without an open conflict"
-
-
-UUID_COLUMNS = "id uuid PRIMARY KEY DEFAULT gen_random_uuid(), name text"
-
-
-@register_case
-def check_duplicated_seed_rows():
-    """The seed rows of a migration exist once after table add, or either command refuses."""
-    return run_seed_rows(UUID_COLUMNS)
-
-
-@register_case
-def check_duplicated_seed_rows_control():
-    """Seed rows that only the head office inserts exist once."""
-    return run_seed_rows(UUID_COLUMNS, is_seed_in_migration=False)
 
 
 if __name__ == "__main__":
