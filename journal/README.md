@@ -384,7 +384,7 @@ J for rejected rows, Q for migrations, E for stops, V for wrong answers, Y for l
 - [H6 and H7](bug-H6-H7-second-database.md): an office's second database kept its authority.
 - [H8](bug-H8-writes-during-restore.md): edits during `pg_restore` never replicated.
 - [H9](bug-H9-relayed-late-edits.md): a restored hub relayed a retired office's edits at their full rank.
-- [A set-aside undid valid edits, deleted rows and made false conflicts (J1 to J9)](bug-J1-set-aside-undoes-edits.md)
+- [J1 to J9](bug-J1-set-aside-undoes-edits.md): a set-aside undid valid edits, deleted rows and made false conflicts.
 - [N1](bug-N1-concurrent-refresh.md): a concurrent refresh was refused at a head office with a replicated migration history.
 - [N3](bug-N3-inexact-built-in-types.md): a `jsonpath` changed its meaning at other offices, and some values blocked their origin.
 - [N4](bug-N4-regconfig-under-trigger.md): a `regconfig` value blocked replication under a replica trigger.
@@ -396,4 +396,4 @@ J for rejected rows, Q for migrations, E for stops, V for wrong answers, Y for l
 - [Q6](bug-Q6-script-settings.md): a script changed the agent's session.
 - [Q7](bug-Q7-seed-rows.md): a migration's rows were multiplied by `table add`, or missing after a join.
 - [Y3](bug-Y3-constraint-monitor-pause.md): the constraint monitor paused without a limit.
-- [Offices listed different open conflicts after three key changes](bug-operator-4-three-key-changes.md)
+- [N7](bug-N7-three-key-changes.md): offices listed different open conflicts after three key changes.
