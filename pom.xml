@@ -134,7 +134,7 @@
           <argLine>-Xmx2g -XX:+UseSerialGC -Djava.io.tmpdir=${it.temporaryDirectory}</argLine>
           <workingDirectory>${root.directory}</workingDirectory>
           <environmentVariables>
-            <!-- They only admit further input. UnreleasedFeatureIT removes the variable. -->
+            <!-- They admit further input, and fold the status of over 50 offices. UnreleasedFeatureIT removes the variable. -->
             <ROWSHIP_UNRELEASED_FEATURES>SUBSETS,PARTITION_EXPIRY,TABLE_WRITERS,CONCURRENT_INDEXES,FIRST_COPY_FILES,LARGE_NETWORKS</ROWSHIP_UNRELEASED_FEATURES>
           </environmentVariables>
           <systemPropertyVariables>

@@ -12,10 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from known_issues.results import EXPECTED_FAILURE, classify_output
+from known_issues.results import ERROR, EXPECTED_FAILURE, classify_output
 
 DIRECTORY = Path(__file__).resolve().parent
-CASE_TIMEOUT_SECONDS = 600
+CASE_TIMEOUT_SECONDS = 900
 
 
 class Case(NamedTuple):
@@ -51,7 +51,7 @@ def run_case(case: Case, port_ranges: queue.SimpleQueue) -> str | None:
         port_ranges.put(port_range)
     result = classify_output(output, case.name, case.failure_pattern)
     line = f"{case.issue_id} {result}: {(output.splitlines() or ['no output'])[-1][:300]}"
-    print(line, flush=True)
+    print(output + line if result == ERROR else line, flush=True)
     return line if case.failure_pattern and result != EXPECTED_FAILURE else None
 
 

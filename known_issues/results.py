@@ -2,6 +2,7 @@
 
 import re
 
+ERROR = "error"
 EXPECTED_FAILURE = "expected failure"
 RESULTS = {"FAIL": EXPECTED_FAILURE, "PASS": "unexpected pass", "NOT_EXERCISED": "skipped"}
 
@@ -19,5 +20,5 @@ def classify_output(output: str, case_name: str, failure_pattern: str = "") -> s
     ['error', 'error', 'error', 'error']
     """
     last_line = (output.splitlines() or [""])[-1]
-    result = next((result for verdict, result in RESULTS.items() if last_line.startswith(f"{verdict} {case_name} (")), "error")
+    result = next((result for verdict, result in RESULTS.items() if last_line.startswith(f"{verdict} {case_name} (")), ERROR)
     return "other failure" if result == EXPECTED_FAILURE and not re.search(failure_pattern, last_line) else result
