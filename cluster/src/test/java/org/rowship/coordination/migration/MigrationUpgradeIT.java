@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.operations.conflict.ConcurrentEdits;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
@@ -110,6 +111,45 @@ final class MigrationUpgradeIT {
     assertEverywhere(
         cluster, "SELECT id || '=' || amount FROM stock ORDER BY id", "1=7", "3=3", "4=4");
     assertEverywhere(cluster, "SELECT row_key FROM rowship.conflict WHERE table_name = 'stock'");
+  }
+
+  /** Has its own cluster, because an office with release 0.3.0 cannot store the uncorrected row. */
+  @Test
+  void reportsAnUncorrectedRowThatAnEarlierMigrationRejected() throws Exception {
+    try (TestCluster twoOffices =
+        new TestCluster(
+                ConcurrentEdits.OFFICES,
+                "stock: {}",
+                "CREATE TABLE stock (id int PRIMARY KEY, amount int)")
+            .withSeed("INSERT INTO stock VALUES (1, 1)")) {
+      twoOffices.startReleased(ReleasedVersion.FORMAT_3);
+      twoOffices.runReleasedCommand("wait").assertSuccess();
+      twoOffices.cutLink("depot");
+      twoOffices.execute("depot", "UPDATE stock SET amount = -1; INSERT INTO stock VALUES (2, 2)");
+      Path file =
+          Files.writeString(
+              twoOffices.getDirectory().resolve("released.sql"),
+              "ALTER TABLE stock ADD CHECK (amount > 0)");
+      twoOffices
+          .runReleasedCommand(
+              "schema", "apply", file.toString(), "--allow-constraints", "--assume-current")
+          .assertSuccess();
+      for (String office : twoOffices.getOfficeNames()) {
+        twoOffices.upgradeOffice(office);
+        twoOffices.executeAsAdmin(
+            office, "UPDATE rowship.rejection_policy SET set_aside_delay = '0'");
+      }
+      twoOffices.healLink("depot");
+      twoOffices.waitUntilConverged();
+
+      assertEverywhere(twoOffices, "SELECT amount FROM stock ORDER BY id", "-1", "2");
+      waitUntilAsserted(
+          () ->
+              assertEverywhere(
+                  twoOffices,
+                  "SELECT concat_ws(' ', row_key -> 'id', kind, state) FROM rowship.conflict",
+                  "1 check_violation open"));
+    }
   }
 
   @Test

@@ -56,34 +56,46 @@ class SecondWriterIT {
     }
   }
 
+  /** A restored hub stays suspended while its depot is offline, and reaches the head office. */
   @Test
   @Order(2)
   void setAsideResumesNoSuspendedToken() throws Exception {
-    depot.acquire("rate", formatKeys(1, 2));
+    TokenClient hub = new TokenClient(cluster, "hub-1");
+    hub.acquire("rate", formatKeys(1, 2, 3));
+    cluster.waitUntilConverged();
     cluster.cutLink("depot-1");
-    depot.execute("UPDATE rate SET price = 7");
+    cluster.cutLink("hub-1");
+    hub.execute("UPDATE rate SET price = 7 * (id - 1); INSERT INTO rate VALUES (3, 0)");
     cluster
-        .applyMigration("CREATE UNIQUE INDEX ON rate (price)", "--assume-current")
+        .applyMigration("CREATE INDEX ON rate ((1 / price))", "--assume-current")
         .assertSuccess();
-    cluster.healLink("depot-1");
-    Waits.waitUntilAsserted(
-        () ->
-            assertThat(cluster.readAgentLog("depot-1")).contains("could not create unique index"));
-    cluster.cutLink("depot-1");
-    cluster.kill("depot-1", ProcessKind.BOTH);
-    cluster.start("depot-1", ProcessKind.BOTH);
-    Waits.waitUntilAsserted(
-        () -> {
-          cluster.runCommand("conflict", "set-aside", "--office", "depot-1");
-          assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM rate")).isOne();
-        });
-
+    cluster.healLink("hub-1");
+    for (String office : new String[] {"head", "hub-1"}) {
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.readAgentLog(office)).contains("division by zero"));
+    }
+    cluster.restoreDisk("hub-1", cluster.copyDisk("hub-1"));
+    cluster.start("hub-1", ProcessKind.BOTH);
     String upsert =
         "INSERT INTO rate VALUES (%1$d, %1$d) ON CONFLICT (id) DO UPDATE SET price = excluded.price";
-    depot.assertRefused(upsert.formatted(1), "suspended");
-    depot.assertRefused(upsert.formatted(2), "suspended");
+    hub.assertRefused(upsert.formatted(2), "suspended");
+    // The command needs the restarted hub's link, and its retry of the migration.
+    String prices = "SELECT string_agg(price::text, ' ' ORDER BY id) FROM rate";
+    Waits.waitUntilAsserted(
+        () -> {
+          cluster.runCommand("conflict", "set-aside", "--office", "hub-1").assertSuccess();
+          assertThat(cluster.queryString("hub-1", prices)).isEqualTo("1 7");
+        });
+    cluster.waitUntilValue("head", prices, "1 7");
+
+    for (int id = 1; id <= 3; id++) {
+      hub.assertRefused(upsert.formatted(id), "suspended");
+    }
     cluster.healLink("depot-1");
-    Waits.waitUntilAsserted(() -> depot.execute(upsert.formatted(1) + ";" + upsert.formatted(2)));
+    for (int id = 1; id <= 3; id++) {
+      String statement = upsert.formatted(id);
+      Waits.waitUntilAsserted(() -> hub.execute(statement));
+    }
     cluster.waitUntilConverged();
   }
 

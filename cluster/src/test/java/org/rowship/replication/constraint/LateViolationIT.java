@@ -187,6 +187,12 @@ class LateViolationIT {
         "4 check_violation",
         "5 check_violation");
     assertEverywhere(cluster, "SELECT id FROM crate ORDER BY id", "3", "4", "5");
+    for (String office : cluster.getOfficeNames()) {
+      assertRefused(
+          cluster, office, "INSERT INTO crate VALUES (6, 'D', 6, 1)", "23505", "crate_lower_idx");
+      assertRefused(
+          cluster, office, "INSERT INTO crate VALUES (6, 'f', 4, 1)", "23505", "crate_slot_key");
+    }
 
     cluster.execute("depot", "UPDATE crate SET code = id, slot = id, kg = 1");
     waitUntilConflicts("crate");
