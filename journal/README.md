@@ -397,3 +397,4 @@ J for rejected rows, Q for migrations, E for stops, V for wrong answers, Y for l
 - [Q7](bug-Q7-seed-rows.md): a migration's rows were multiplied by `table add`, or missing after a join.
 - [Y3](bug-Y3-constraint-monitor-pause.md): the constraint monitor paused without a limit.
 - [N7](bug-N7-three-key-changes.md): offices listed different open conflicts after three key changes.
+- [N8](bug-N8-disputed-edit-listed-twice.md): two offices published one disputed edit, so it was listed twice.

@@ -16,8 +16,9 @@ Before any new fix, those changes passed the cases of H1, H4 and E4, and one cas
 | 20 clusters at once overloaded 32 cores | A cluster keeps 2 to 3 cores busy, and the median load average was 93 | 12 run at once. The old number is the stress test |
 | `PartitionExpiryIT.refusesWhatCannotExpire` | It expected a hint at an unreleased command | It expects the released messages |
 | `MembershipIT.keepsLateEditsOfRetiredOfficeInConflictLog` | It expected the false conflict of H17 | It expects no such loser, and the row's last value |
+| `HubRollbackIT`, once in the stress test | Ten losers were listed twice | [The merger withdraws a second copy](bug-N8-disputed-edit-listed-twice.md) |
 
-The run that found the last two had a load average of 130 to 220, and no timeout among 1,612 integration tests.
+The run that found the two outdated expectations had a load average of 130 to 220, and no timeout among 1,612 integration tests. The stress test took 19 minutes, and had that one failure among 1,638.
 
 **Why the suite grew from 13 to 22 minutes is only partly traced.** It gained over 20 integration test classes and 200 unit tests, and its simulations run beside the clusters. The benchmark below used no more CPU time than with 0.4.0.
 
@@ -43,5 +44,8 @@ The catch-up of 26.7 s had no such waits, so it is a real slowdown. The suspect 
 
 Each fix got a tester who had not written it. Four of them found 15 faults in the fixes, and 14 of those were regressions. The files of the bugs describe them.
 The repairs of those faults had no further tester. Nor had the fixes of H9 and H13.
+
+A reviewer who had written none of it read each changed test, the changes of CI, and the fault test's checker. The checker is at least as strict as in 0.4.0, also for L344.
+Four tests had become weaker with the end of the automatic set-aside, and the fault tests with seeds 1 and 4 had been dropped.
 
 A wrong guess: the first full test run was started beside eight other workers, to find races early. It slowed everyone, and was stopped without a finding.

@@ -1,5 +1,6 @@
 package org.rowship.operations.merge;
 
+import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -15,8 +16,9 @@ import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.StoredChanges;
 
 /**
- * Withdraws the demoted copy of a change whose original has also arrived. Its resolution has the
- * time {@code epoch}, so the conflict view omits it and retention deletes it at each office.
+ * Withdraws the demoted copy of a change whose original, or another copy, has also arrived. Its
+ * resolution has the time {@code epoch}, so the conflict view omits it and retention deletes it at
+ * each office.
  */
 final class DuplicateLosers {
   /** The merger resolves a copy that equals its original, if it meets the copy first. */
@@ -29,6 +31,19 @@ final class DuplicateLosers {
       WHERE conflict_id > ? AND version = 0 AND NOT %s
         AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id AND NOT (%s))
       ORDER BY conflict_id LIMIT 2000
+      """;
+
+  /** The copy that stays is the one that was examined first, or else that with the lower ID. */
+  private static final String WITHDRAW_SECOND_COPIES =
+      """
+      INSERT INTO rowship.resolution (conflict_id, keep, resolved_at, resolved_by)
+      SELECT e.conflict_id, 'winner', 'epoch', 'rowship' FROM rowship.conflict_entry e
+      WHERE e.conflict_id = ANY (?) AND e.version = 0 AND e.origin >> 48 NOT IN (SELECT id FROM rowship.office WHERE retired) AND EXISTS (
+        SELECT FROM rowship.conflict_entry o WHERE (o.table_id, o.key) = (e.table_id, e.key) AND o.is_head AND o.is_reported
+          AND (o.version, o.edited_at) = (0, e.edited_at) AND o.row_values IS NOT DISTINCT FROM e.row_values
+          AND o.conflict_id <> e.conflict_id AND (o.is_examined OR o.conflict_id < e.conflict_id)
+          AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = o.conflict_id AND r.resolved_at = 'epoch' OFFSET 0) OFFSET 0)
+      ON CONFLICT DO NOTHING
       """;
 
   private record Duplicate(long conflictId, long originalConflictId) {}
@@ -56,6 +71,16 @@ final class DuplicateLosers {
     }
     examined = duplicated;
     return resolutionCount > 0;
+  }
+
+  /**
+   * Withdraws those of {@code conflictIds} that repeat another loser, because two offices have
+   * published one disputed edit at the same time. Call it in the transaction that marks them as
+   * examined. Returns the number withdrawn.
+   */
+  static int withdrawSecondCopies(Connection connection, Set<Long> conflictIds)
+      throws SQLException {
+    return Sql.update(connection, WITHDRAW_SECOND_COPIES, (Object) Longs.toArray(conflictIds));
   }
 
   /** An adopted row and its copy look alike, and only one of them may be withdrawn. */

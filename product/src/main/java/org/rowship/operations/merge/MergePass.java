@@ -98,7 +98,11 @@ final class MergePass {
     redundantIds.forEach(id -> errorsById.put(id, ""));
     if (!errorsById.isEmpty()
         && MergeQueue.call(
-                pool, queue -> queue.keepWinners(redundantIds) + queue.markExamined(errorsById))
+                pool,
+                queue ->
+                    DuplicateLosers.withdrawSecondCopies(queue.connection(), errorsById.keySet())
+                        + queue.keepWinners(redundantIds)
+                        + queue.markExamined(errorsById))
             > 0) {
       hasProgress = true;
     }
