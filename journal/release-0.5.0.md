@@ -46,6 +46,6 @@ Each fix got a tester who had not written it. Four of them found 15 faults in th
 The repairs of those faults had no further tester. Nor had the fixes of H9 and H13.
 
 A reviewer who had written none of it read each changed test, the changes of CI, and the fault test's checker. The checker is at least as strict as in 0.4.0, also for L344.
-Four tests had become weaker with the end of the automatic set-aside, and the fault tests with seeds 1 and 4 had been dropped.
+Four tests had become weaker with the end of the automatic set-aside, and the fault tests with seeds 1 and 4 had been dropped. Both are restored, except a migration that also rebuilds the head office's own objects, and a violating row at an office that stays on 0.3.0.
 
 A wrong guess: the first full test run was started beside eight other workers, to find races early. It slowed everyone, and was stopped without a finding.
