@@ -22,6 +22,13 @@ The run that found the two outdated expectations had a load average of 130 to 22
 
 **Why the suite grew from 13 to 22 minutes is only partly traced.** It gained over 20 integration test classes and 200 unit tests, and its simulations run beside the clusters. The benchmark below used no more CPU time than with 0.4.0.
 
+## The regression cases of earlier releases
+
+280 of 290 passed, shortly before the fix of N8. Six of the others fail with 0.4.0 too. One had a port collision and one missed its race, and both passed by themselves. Two no longer reach their trigger, and need a replacement:
+
+- `status_migration_detail` waits for a unique index to fail at an office. The duplicate is now evicted, so the migration succeeds.
+- `lost_migration_invited_office` and its control cut one direction of a link, so that a hub misses a second migration. The hub now gets it 3 s later.
+
 ## The cost of the changes
 
 Three offices on an otherwise idle machine of 32 cores, with 0.4.0 and 0a90a2f6 in turn. Each run ended with right copies.
