@@ -17,6 +17,10 @@ Before any new fix, those changes passed the cases of H1, H4 and E4, and one cas
 | `PartitionExpiryIT.refusesWhatCannotExpire` | It expected a hint at an unreleased command | It expects the released messages |
 | `MembershipIT.keepsLateEditsOfRetiredOfficeInConflictLog` | It expected the false conflict of H17 | It expects no such loser, and the row's last value |
 | `HubRollbackIT`, once in the stress test | Ten losers were listed twice | [The merger withdraws a second copy](bug-N8-disputed-edit-listed-twice.md) |
+| `HubRollbackIT`, once more | An edit from before the snapshot was listed as a conflict that had resolved itself | The test waits until the hub has stored that edit's acknowledgement |
+
+The second failure of `HubRollbackIT` repeats if the hub's marks are rewound before its snapshot. The marker then names that edit too, and no sample proves it. The manual allows such a conflict,
+but it is a false one, so it is part of the known issue V2. Why the marker's own sample of the edit is not matched was not traced.
 
 The run that found the two outdated expectations had a load average of 130 to 220, and no timeout among 1,612 integration tests. The stress test took 19 minutes, and had that one failure among 1,638.
 

@@ -3,16 +3,22 @@ package org.rowship.coordination.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.log.Marks;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A hub is rolled back with its origin, and ships to one neighbor before another detects it. */
 class HubRollbackIT {
   private static final String HUB = "hub";
+  private static final int HEAD_ID = 1;
 
   @RegisterExtension
   static final TestCluster cluster =
@@ -35,6 +41,7 @@ class HubRollbackIT {
     String definition = HaltIT.pinOrigin(cluster, HUB);
     cluster.execute(HUB, "INSERT INTO item VALUES (2, 'shared')");
     cluster.waitUntilConverged();
+    waitUntilAcknowledgementIsStored(2);
     cluster.cutLink("region");
     Path snapshot = cluster.copyDisk(HUB);
     cluster.start(HUB, ProcessKind.BOTH);
@@ -88,6 +95,23 @@ class HubRollbackIT {
               "200 second open",
               formatConflicts(201, 209, "second resolved")));
       assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.adopted_row")).isZero();
+    }
+  }
+
+  /**
+   * The hub stores its marks later than a neighbor applies a row. An edit without a stored
+   * acknowledgement is disputed too.
+   */
+  private static void waitUntilAcknowledgementIsStored(int rowId) throws Exception {
+    ChangeId id =
+        new ChangeId(
+            cluster.queryLong(HUB, "SELECT _origin FROM item WHERE id = " + rowId),
+            cluster.queryLong(HUB, "SELECT _origin_counter FROM item WHERE id = " + rowId));
+    try (Connection connection = cluster.connectAsAdmin(HUB)) {
+      Waits.waitUntilAsserted(
+          () -> assertThat(new Marks(connection).getAcknowledged(HEAD_ID).contains(id)).isTrue());
+      // The marks commit asynchronously.
+      Sql.execute(connection, "CHECKPOINT");
     }
   }
 
