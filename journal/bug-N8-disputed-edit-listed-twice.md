@@ -10,4 +10,6 @@
 **Fix.** When the head office's merger examines a demoted loser that has the key, edit time and values of another, it withdraws one of them, as it does for a copy whose original arrives.
 Late edits of retired offices are left alone, because they have IDs of their own and can be given equal times.
 
-**Test.** `DuplicateLoserIT` plants the two copies, because no fault forces that race.
+**Test.** `DuplicateLoserIT` plants the two copies, because no fault forces that race. Its first form failed once, in a run whose log has an anti-entropy repair of the planted row, so it now stops the depot's agent first.
+
+**What remains.** A reviewer found by reading that two offices' distinct demoted edits with equal values can be given one time by `DemotedRank`. One of them is then withdrawn: its values stay listed, but not its office.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.TestCluster;
 
 /** An edit that several offices have published as a demoted copy is listed once. */
@@ -22,7 +23,9 @@ class DuplicateLoserIT {
     cluster.execute("depot", "INSERT INTO item VALUES (1, 'loser')");
     cluster.execute("head", "INSERT INTO item VALUES (1, 'winner')");
     cluster.healLink("depot");
-    cluster.waitUntilConverged();
+    cluster.waitUntilValue("head", "SELECT count(*) FROM rowship.conflict WHERE state = 'open'", 1);
+    // Anti-entropy would repair the planted entries, which the depot lacks.
+    cluster.kill("depot", ProcessKind.AGENT);
 
     // 20 and 21 arrive together, and 10 later. 30 is another edit with equal values.
     insertCopies("(20, 0), (21, 0), (30, 1)");
@@ -33,6 +36,7 @@ class DuplicateLoserIT {
                 "head",
                 "SELECT conflict_id FROM rowship.conflict WHERE conflict_id < 100 AND state = 'open' ORDER BY 1"))
         .containsExactly("20", "30");
+    cluster.executeAsAdmin("head", "DELETE FROM rowship.conflict_entry WHERE version = 0");
   }
 
   /**
@@ -49,6 +53,7 @@ class DuplicateLoserIT {
         FROM rowship.conflict_entry, (VALUES %s) v (id, seconds) WHERE version > 0
         """
             .formatted(rows));
-    cluster.runCommand("wait", "--timeout", "2m").assertSuccess();
+    cluster.waitUntilValue(
+        "head", "SELECT bool_and(is_examined) FROM rowship.conflict_entry WHERE version = 0", "t");
   }
 }
