@@ -196,3 +196,8 @@ Not measured: a depot on 1 Mbit/s, the headroom, the token rate, idle costs, `ve
 These are far worse than the 55 and 73 s above, mostly in the tail. The median office needed 89 core-seconds in backends, against 100 in the first table. The last five needed 125 to 221, and the hypervisor took another 18 to 165.
 The network of 250 offices ran in the same pool at that time. So slow hosts explain much of it, but no earlier commit ran on these hosts, and a regression is not excluded. The catch-up's throttle gives a slow host's live edits
 precedence, which also lengthens that tail.
+
+## The questions for release 0.5.0
+
+Is the catch-up slower than with 0.4.0 on the same hosts, what bounds it on fast and thin links now, and does the fault run keep the 2 minutes after this release's changes? The last
+table could not tell a regression from slow hosts. The answers need each office on its own 4 cores, so the smallest cluster is again 40 hosts and one for the load.
