@@ -18,6 +18,7 @@ import psycopg2
 from . import schema
 from .checker import build_report, find_violations
 from .checks.history import History, Violation
+from .checks.token_latency import check_token_latency
 from .collect import collect_results
 from .connection import read_office_urls
 from .expiry import ExpiringTable
@@ -46,9 +47,10 @@ def get_workload_options(arguments: argparse.Namespace) -> WorkloadOptions:
     )
 
 
-def check_record(record_directory: Path, fault_file: Path, log_directory: Path, *known_violations: Violation) -> int:
+def check_record(record_directory: Path, fault_file: Path, log_directory: Path, checks_latency: bool, *known_violations: Violation) -> int:
     history = History(read_record(record_directory, fault_file, log_directory))
     violations = [*known_violations, *find_violations(history, schema.get_seeded_item_keys(), schema.COUNTER_ROW_COUNT)]
+    violations += check_token_latency(history) if checks_latency else []
     print(json.dumps(build_report(history, violations), indent=2))
     return 1 if violations else 0
 
@@ -173,7 +175,7 @@ def run_local(arguments: argparse.Namespace) -> int:
     finally:
         if not arguments.keep:
             cluster.run_command("cluster", "down")
-    return check_record(directory / "record", directory / "faults.txt", cluster.log_directory, *violations)
+    return check_record(directory / "record", directory / "faults.txt", cluster.log_directory, arguments.check_token_latency, *violations)
 
 
 def run_remote(arguments: argparse.Namespace) -> int:
@@ -280,7 +282,7 @@ def build_parser() -> argparse.ArgumentParser:
     check.add_argument("record", type=Path, help="the record's directory")
     check.add_argument("faults", type=Path, help="lines of OFFICE KIND START END [BACKUP_TIME]")
     check.add_argument("logs", type=Path, help="a directory with each office's *agent.log, at any depth")
-    check.set_defaults(run=lambda arguments: check_record(arguments.record, arguments.faults, arguments.logs))
+    check.set_defaults(run=lambda arguments: check_record(arguments.record, arguments.faults, arguments.logs, arguments.check_token_latency))
 
     printer = add_command("print", "Print a file for a network on separate hosts.", "schema")
     printer.add_argument("file", choices=("schema", "seed", "network", "urls"))
@@ -289,6 +291,11 @@ def build_parser() -> argparse.ArgumentParser:
     printer.add_argument("--office-index", type=int, default=0, help="the office that the schema is for")
     printer.set_defaults(run=print_file)
 
+    for command in (local, check):
+        command.add_argument(
+            "--check-token-latency", action="store_true",
+            help="fail if a token request times out without a recent fault, or under 99%% take at most 1 s; needs idle machines",
+        )
     for command in (local, printer):
         command.add_argument("--audit-interval", type=int, default=3, help="one in this many offices has a replica trigger")
     for command in (local, workload, printer):

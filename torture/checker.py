@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection
 
-from .checks import conflicts, delivery, errors, merges, order, reads, shared_labels, shipments, tokens
+from .checks import conflicts, delivery, errors, merges, order, reads, shared_labels, shipments, token_latency, tokens
 from .checks.history import History, Violation
 from .schema import build_parents
 from .token_timeouts import attribute_timeouts, summarize_timeouts
@@ -31,6 +31,7 @@ def find_violations(history: History, seeded_item_keys: Collection[int], counter
         *tokens.check_holds(history),
         *tokens.check_increments(history, counter_row_count),
         *tokens.check_editable(history, counter_row_count),
+        *token_latency.check_timeout_causes(history),
         *conflicts.check_items(history, seeded_item_keys),
         *conflicts.check_labels(history),
         *shared_labels.check_shared_labels(history),
@@ -58,7 +59,8 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
     edit_count = sum(1 + transaction.entry_count + len(transaction.edits) for transaction in committed)
     convergence_seconds = delivery.get_convergence_seconds(history)
     logged_conflicts = next(iter(record.contents.values())).conflicts if record.contents else []
-    timeouts = attribute_timeouts(requests, build_parents(len(record.list_offices())), record.faults)
+    parents = build_parents(len(record.list_offices()))
+    timeouts = attribute_timeouts(requests, parents, record.faults)
     messages: dict[str, list[str]] = {}
     for violation in violations:
         messages.setdefault(violation.promise, []).append(violation.message)
@@ -78,6 +80,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "token_requests": Counter(request.error or "granted" for request in requests),
         "token_requests_per_second": round(len(requests) / seconds),
         "token_timeouts": summarize_timeouts(timeouts),
+        "healthy_token_requests": token_latency.summarize_token_latency(token_latency.measure_token_latency(history, parents)),
         "table_token_holds": len(record.token_holds),
         "receipts": len(record.receipts),
         "snapshots": len(record.snapshots),
@@ -90,6 +93,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "open_conflicts": Counter(conflict.kind for conflict in logged_conflicts if conflict.state == "open"),
         "unproven_edits": max((len(contents.unproven_edits) for contents in record.contents.values()), default=0),
         "convergence_seconds": None if convergence_seconds is None else round(convergence_seconds, 1),
+        "catch_up_seconds": delivery.summarize_catch_up(history),
         "violations": {
             promise: {"count": len(texts), "examples": texts[:EXAMPLES_PER_PROMISE]} for promise, texts in messages.items()
         },

@@ -86,7 +86,21 @@ def are_equal(digests: dict[str, str | None]) -> bool:
     return len(set(digests.values())) == 1 and None not in digests.values()
 
 
-def wait_until_equal(urls: dict[str, str], quiet_seconds: float) -> tuple[float | None, dict[str, str | None]]:
+class ChangeTimes:
+    """Records when each office's digest was last seen to change. An office that does not answer counts as changing."""
+
+    def __init__(self) -> None:
+        self.times: dict[str, float] = {}
+        self._digests: dict[str, str | None] = {}
+
+    def record_digests(self, digests: dict[str, str | None]) -> None:
+        self.times |= {office: time.time() for office, digest in digests.items() if digest is None or digest != self._digests.get(office)}
+        self._digests = digests
+
+
+def wait_until_equal(
+    urls: dict[str, str], quiet_seconds: float, stream_changes: ChangeTimes | None = None
+) -> tuple[float | None, dict[str, str | None]]:
     """Returns the time from which all copies were equal for quiet_seconds, or None, and the last digests."""
     deadline = time.time() + CONVERGENCE_TIMEOUT_SECONDS
     equal_since = None
@@ -95,6 +109,8 @@ def wait_until_equal(urls: dict[str, str], quiet_seconds: float) -> tuple[float 
         is_last_attempt = time.time() > deadline
         # Hashing millions of entries would take a core from an office that is still catching up.
         digests = query_digests(urls, DIGEST_QUERIES["stream"])
+        if stream_changes:
+            stream_changes.record_digests(digests)
         if are_equal(digests) or is_last_attempt:
             digests = query_digests(urls, DIGEST_SQL)
         if not are_equal(digests):
@@ -197,7 +213,8 @@ def get_convergence_time(
 def collect_results(urls: dict[str, str], record_directory: Path, cold_item_count: int, partial_depot_count: int = 0) -> None:
     """urls must be a superuser's."""
     LOG.info("Waiting for equal copies")
-    converged_at, digests = wait_until_equal(urls, QUIET_SECONDS)
+    stream_changes = ChangeTimes()
+    converged_at, digests = wait_until_equal(urls, QUIET_SECONDS, stream_changes)
     rewriting_offices = find_rewriting_offices(urls) if converged_at else []
     probe_started_at = time.time()
     if converged_at:
@@ -211,5 +228,5 @@ def collect_results(urls: dict[str, str], record_directory: Path, cold_item_coun
         log_differing_rows(urls)
     LOG.info("Reading the final contents")
     contents = {office: rows for office, rows in query_offices(urls, read_contents).items() if rows}
-    settlement = Settlement(converged_at, digests, rewriting_offices, probe_started_at)
+    settlement = Settlement(converged_at, digests, rewriting_offices, probe_started_at, stream_changes.times)
     write_results(record_directory, settlement, contents, cold_item_count, partial_depot_count)

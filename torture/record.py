@@ -153,12 +153,16 @@ class Contents(NamedTuple):
 
 
 class Settlement(NamedTuple):
-    """What happened after the workload. converged_at is None if the copies never became equal."""
+    """What happened after the workload. converged_at is None if the copies never became equal.
+
+    last_change_times has the time at which each office's table stream was first seen with its last contents before the probes.
+    """
 
     converged_at: float | None
     digests: dict[str, str | None]
     rewriting_offices: list[str]
     probe_started_at: float
+    last_change_times: dict[str, float] | None = None
 
 
 @dataclass

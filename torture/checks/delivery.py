@@ -1,5 +1,6 @@
 """Each saved transaction is at every office, exactly once, and the copies converge in time."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
@@ -94,14 +95,29 @@ def check_no_repair(history: History) -> Iterator[Violation]:
         yield Violation("no_repair", finding)
 
 
-def get_convergence_seconds(history: History) -> float | None:
-    """Returns the time from the last edit or fault until the copies were equal."""
+def get_last_event_time(history: History) -> float:
+    """Returns the end of the workload's last edit or fault."""
     record = history.record
-    if record.settlement.converged_at is None:
-        return None
     end_times = [fault.ended_at for fault in record.faults]
     end_times += [t.finished_at for t in record.transactions if t.finished_at < record.settlement.probe_started_at]
-    return record.settlement.converged_at - max(end_times, default=0.0)
+    return max(end_times, default=0.0)
+
+
+def get_convergence_seconds(history: History) -> float | None:
+    """Returns the time from the last edit or fault until the copies were equal."""
+    converged_at = history.record.settlement.converged_at
+    return None if converged_at is None else converged_at - get_last_event_time(history)
+
+
+def summarize_catch_up(history: History) -> dict[str, object]:
+    """Returns the seconds from the last edit or fault until offices had their last transaction, also without convergence."""
+    times = history.record.settlement.last_change_times or {}
+    offices = sorted(times, key=times.__getitem__)
+    if not offices:
+        return {}
+    started_at = get_last_event_time(history)
+    ranks = {"half": offices[(len(offices) - 1) // 2], "90%": offices[math.ceil(0.9 * len(offices)) - 1], "last": offices[-1]}
+    return {name: round(max(0.0, times[office] - started_at), 1) for name, office in ranks.items()} | {"last_office": offices[-1]}
 
 
 def check_convergence(history: History) -> Iterator[Violation]:

@@ -18,6 +18,15 @@ class ConvergenceTimeTest(unittest.TestCase):
         self.assertIsNone(get_convergence_time(10, FIRST_DIGESTS, None, FIRST_DIGESTS))
 
 
+class ChangeTimesTest(unittest.TestCase):
+    def test_keeps_time_of_last_change_or_failure(self) -> None:
+        changes = collect.ChangeTimes()
+        for now, digests in enumerate(({"a": "1", "b": "1", "c": None}, {"a": "1", "b": "2", "c": None}, {"a": "1", "b": "2", "c": None})):
+            with mock.patch.object(collect.time, "time", return_value=now):
+                changes.record_digests(digests)
+        self.assertEqual(changes.times, {"a": 0, "b": 1, "c": 2})
+
+
 class WaitUntilEqualTest(unittest.TestCase):
     def test_refuses_attempt_that_starts_after_deadline(self) -> None:
         with (

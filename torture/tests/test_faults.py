@@ -3,7 +3,7 @@ import unittest
 from pathlib import Path
 
 from ..failover import DURATION_SECONDS, add_failovers, overlaps
-from ..fault_events import FaultEvent, read_fault_events
+from ..fault_events import KINDS, FaultEvent, read_fault_events
 from ..fault_plan import WEIGHTS, plan_faults
 from ..host import read_schedule, select_host_faults
 from ..schema import build_parents
@@ -53,6 +53,15 @@ class FaultsTest(unittest.TestCase):
             [(fault.office, fault.kind) for fault in select_host_faults(faults, "head", 110)],
             [("depot-27", "move"), ("head", "restore"), ("head", "migration"), ("head", "pause")],
         )
+
+    def test_outage_schedule_restarts_head_office_and_four_hubs_together(self) -> None:
+        faults = read_schedule(Path(__file__).parents[1] / "forty_hosts_outage.txt")
+        parents = build_parents(40)
+        outages = [fault for fault in faults if parents[fault.office] in (None, "head") and fault.duration_seconds >= 120]
+        self.assertEqual({fault.office for fault in outages}, {"head", "hub-1", "hub-2", "hub-3", "hub-4"})
+        self.assertEqual({(fault.kind, fault.offset_seconds + fault.duration_seconds) for fault in outages}, {("kill", 240)})
+        self.assertLessEqual({fault.kind for fault in faults}, set(KINDS))
+        self.assertEqual([fault for fault in faults for other in faults if fault is not other and overlaps(fault, other)], [])
 
     def test_forty_offices_have_six_hubs(self) -> None:
         self.assertEqual(list(build_parents(40).values()).count("head"), 6)

@@ -36,6 +36,10 @@ class TokenTimeoutsTest(unittest.TestCase):
             "it is in transit behind other changes of hub-2": ("behind_backlog", "hub-2"),
             "head holds it, and the agent of this office is not running": ("agent_stopped", "depot-1"),
             "head holds it, and the agent of this office has not taken the request": ("agent_unresponsive", "depot-1"),
+            "its holder office 12 has not answered the recall": ("holder_unreachable", "office 12"),
+            "this office does not have its first copy of the rows": ("no_first_copy", "depot-1"),
+            "depot-1 is retired, and its tokens have returned to the head office": ("requester_retired", "depot-1"),
+            "an office has released the token before a restore, and has yet to confirm that it knows that": ("release_unconfirmed", "depot-1"),
             "a new text": ("unknown", "depot-1"),
         }.items():
             with self.subTest(text):
