@@ -269,6 +269,11 @@ class SubsetIT {
 
   @Test
   void depotKeepsItsOwnSegmentsUntilTheHeadOfficeHasThem() throws Exception {
+    // HeadProgress has usually not confirmed these edits when the head office stops.
+    for (int id : List.of(78, 79)) {
+      cluster.execute("depot-1", "INSERT INTO shipment VALUES (%d, 10, 30)".formatted(id));
+      cluster.waitUntilConverged();
+    }
     for (int id : List.of(80, 81)) {
       cluster.execute("head", "INSERT INTO shipment VALUES (%d, 10, 30)".formatted(id));
       cluster.waitUntilConverged();

@@ -168,7 +168,11 @@ public final class LogRetention {
         long sweepPosition = sweepPositions.getOrDefault(channel, 0L);
         limit = Math.max(limit, peerPositions.stream().reduce(sweepPosition, Math::min));
       }
-      long idleLimit = Math.max(idlePositions.getMinPosition(channel), logEnd - budget.maxBytes());
+      // A partial office replays only its own channel, so no idle peer can need another.
+      long idleLimit =
+          channel != officeId && isPartial.test(officeId)
+              ? end
+              : Math.max(idlePositions.getMinPosition(channel), logEnd - budget.maxBytes());
       limit = Math.min(limit, Math.min(appliedPosition, idleLimit));
       Channel target = new Channel(channel, peerPositions);
       deleteEntries(connection, target, Math.min(limit, end - 1), isSweep ? 1 : minBytes);
