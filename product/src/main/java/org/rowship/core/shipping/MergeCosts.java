@@ -34,6 +34,11 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
         IN_PLACE_SECONDS_PER_ROW * snapshotRowCount, IN_PLACE_SECONDS_PER_BYTE * byteCount);
   }
 
+  /** Returns whether a merge in place blocks writers no longer than an exchange can. */
+  public boolean isSmall() {
+    return estimateInPlaceSeconds() <= MAX_WRITER_WAIT_SECONDS;
+  }
+
   /** Each row gets a new version, index entries and WAL. */
   public long estimateInPlaceDiskBytes() {
     return byteCount + IN_PLACE_DISK_BYTES_PER_ROW * snapshotRowCount;
@@ -58,7 +63,7 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
    */
   public @Nullable String findInPlaceReason(double idleSeconds) {
     double seconds = estimateInPlaceSeconds();
-    if (seconds <= MAX_WRITER_WAIT_SECONDS) {
+    if (isSmall()) {
       return "the snapshot is small";
     }
     return idleSeconds >= MIN_IDLE_SECONDS

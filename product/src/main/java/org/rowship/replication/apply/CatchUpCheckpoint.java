@@ -4,8 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import org.rowship.platform.database.Checkpoints;
 import org.rowship.platform.database.Database;
-import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
 
 /**
@@ -44,10 +44,7 @@ final class CatchUpCheckpoint {
   void checkpointIfEnded(Database database, TaskGroup tasks) throws SQLException {
     if (endInterval()) {
       try (Connection connection = database.connect(tasks)) {
-        // An upgraded office has this role only after a superuser has run `rowship upgrade`.
-        if (Sql.queryBoolean(connection, "SELECT pg_has_role('pg_checkpoint', 'USAGE')")) {
-          Sql.execute(connection, "CHECKPOINT");
-        }
+        Checkpoints.runIfPermitted(connection);
       }
     }
   }

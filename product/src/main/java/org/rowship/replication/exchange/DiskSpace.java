@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rowship.platform.database.Checkpoints;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.ServerHost;
 import org.rowship.platform.database.Sql;
@@ -113,6 +114,23 @@ public final class DiskSpace {
   public static DiskSpace ofReplicatedTables(Connection connection) throws SQLException {
     return new DiskSpace(
         connection, ExchangeConditions.readTableNames(connection), /* mayAskServer= */ true);
+  }
+
+  /**
+   * Runs a checkpoint, unless each file system has space for a merge of {@code mergeBytes} beside
+   * the files that were dropped since the last one. Crash recovery creates those again, and the
+   * server does not start if they do not fit. They are at most the tables and one set of shadows.
+   * The WAL can meanwhile grow to {@code max_wal_size}.
+   */
+  public static void reclaimDroppedFiles(Connection connection, long mergeBytes)
+      throws SQLException {
+    long maxWalBytes =
+        Sql.queryLong(connection, "SELECT pg_size_bytes(current_setting('max_wal_size'))");
+    if (ofReplicatedTables(connection).readUsages().stream()
+        .anyMatch(
+            usage -> usage.freeBytes() < 3 * (usage.requiredBytes() + mergeBytes) + maxWalBytes)) {
+      Checkpoints.runIfPermitted(connection);
+    }
   }
 
   /** Repeats the server's measurement, unless it is recent. */

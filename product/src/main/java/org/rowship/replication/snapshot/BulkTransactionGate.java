@@ -12,6 +12,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.MergeCosts;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.task.Pipeline;
 import org.rowship.replication.apply.ApplyJob;
@@ -155,6 +156,9 @@ public final class BulkTransactionGate implements SegmentGate {
         context.exchangeTables(
             source,
             REFUSE_DELAY,
+            new DroppedFiles(
+                new MergeCosts(segment.rowCount(), payload.byteCount(), 0)
+                    ::estimateInPlaceDiskBytes),
             () -> readBatch(chunks, source),
             step -> Pipeline.getResult(context.applier().runExclusively(new Commit(source, step))));
     LOG.info("applied a transaction of {} changes by a table exchange", segment.rowCount());

@@ -10,6 +10,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
+import org.rowship.replication.exchange.DiskSpace;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,13 +46,32 @@ public final class ExchangeMaintenance {
         callCount++;
         if (mayHaveShadows && (Long.bitCount(callCount) == 1 || callCount % 64 == 0)) {
           mayHaveShadows =
-              !ShadowCleaner.tryDropShadows(connection)
+              !tryDropShadows(connection)
                   || !ShadowCleaner.tryDropTriggers(connection)
                   || !ShadowCleaner.tryDropStandbyGuard(connection);
         }
       } finally {
         lock.unlock();
       }
+    }
+  }
+
+  /** The checkpoint has a thread of its own, because the caller's also runs other maintenance. */
+  private boolean tryDropShadows(Connection connection) throws SQLException {
+    boolean hadShadows = ShadowCleaner.hasShadows(connection);
+    boolean isDropped = ShadowCleaner.tryDropShadows(connection);
+    if (hadShadows && isDropped) {
+      context.tasks().start("shadow-checkpoint", this::reclaimDroppedFiles);
+    }
+    return isDropped;
+  }
+
+  /** Applications and replay use the space of the shadows next. */
+  private void reclaimDroppedFiles() {
+    try {
+      context.pool().run(connection -> DiskSpace.reclaimDroppedFiles(connection, 0));
+    } catch (SQLException e) {
+      LOG.warn("the checkpoint after dropping shadow tables failed: {}", e.getMessage());
     }
   }
 

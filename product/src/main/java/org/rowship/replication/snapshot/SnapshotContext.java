@@ -40,6 +40,7 @@ public record SnapshotContext(
   List<String> exchangeTables(
       ExchangeSource source,
       ExchangeObserver observer,
+      DroppedFiles droppedFiles,
       TableExchange.BatchSource batches,
       TableExchange.Committer committer)
       throws SQLException, InterruptedException {
@@ -47,7 +48,8 @@ public record SnapshotContext(
     try (Connection control = database.connect(tasks);
         TableExchange exchange =
             new TableExchange(database, tasks, control, catalogs, applied, source, observer)) {
-      return exchange.exchangeTables(pool, batches, committer);
+      droppedFiles.reclaimSpace(control);
+      return exchange.exchangeTables(pool, droppedFiles.trackWrites(batches), committer);
     } catch (SQLException e) {
       applier.recordWriteFailure(e);
       throw e;

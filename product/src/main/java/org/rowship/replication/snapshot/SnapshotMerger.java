@@ -56,6 +56,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private final ExchangeSource source;
   private final SnapshotSamples samples;
   private final MergeProgress progress;
+  private final DroppedFiles droppedFiles;
 
   /** Set if the sender is a partial office with a surplus. */
   private final @Nullable RecoveredChanges recovered;
@@ -91,6 +92,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
                 : ExchangeSource.Kind.FIRST_COPY);
     samples = new SnapshotSamples(source.peerId(), source::isNew);
     progress = new MergeProgress(snapshot, activity);
+    droppedFiles = new DroppedFiles(() -> progress.getCosts().estimateInPlaceDiskBytes());
     RecoveredChanges changes = new RecoveredChanges(snapshot.getHeader(), peerId, source.initial());
     recovered =
         context.route().get().getConfiguredTree().isPartial(peerId) && changes.hasSurplus()
@@ -217,7 +219,8 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
         context.pool().call(connection -> createReader(connection, RESUME_TIMEOUT));
     try {
       exchangedTables =
-          context.exchangeTables(source, progress, reader::readBatch, this::commitExchange);
+          context.exchangeTables(
+              source, progress, droppedFiles, reader::readBatch, this::commitExchange);
     } catch (ExchangeRefusedException e) {
       throw e;
     } catch (SQLException e) {
@@ -269,6 +272,9 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
       }
     }
     context.pool().run(this::checkInPlaceSpace);
+    if (!progress.getCosts().isSmall()) {
+      context.pool().run(droppedFiles::reclaimSpace);
+    }
     mayUseShadows = mayUseShadows && source.isFirstCopy() && canDropShadows();
     progress.startPhase(TransferProgress.Phase.MERGING_IN_PLACE);
     VersionVector addition =
@@ -322,10 +328,10 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
     DiskSpace space = DiskSpace.ofReplicatedTables(connection);
     long reservedBytes =
         Math.min(MAX_RESERVED_BYTES, 10 * snapshot.getHeader().getExpectedByteCount());
-    new InPlaceMerge(
-            source,
-            mayUseShadows && !hasRejectedRow && !ShadowCleaner.hasShadows(connection),
-            collisionLocks)
+    boolean usesShadows = mayUseShadows && !hasRejectedRow && !ShadowCleaner.hasShadows(connection);
+    TableExchange.BatchSource batches =
+        usesShadows ? droppedFiles.trackWrites(reader::readBatch) : reader::readBatch;
+    new InPlaceMerge(source, usesShadows, collisionLocks)
         .mergeSnapshot(
             transaction,
             () -> {
@@ -338,7 +344,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
                         + space.describeBudget(),
                     DISK_FULL);
               }
-              List<Change> batch = reader.readBatch();
+              List<Change> batch = batches.readBatch();
               if (checksLateEdits) {
                 RetirementCheck.checkChanges(
                     transaction, SnapshotDryRun.findWinners(batch, source.initial()));
