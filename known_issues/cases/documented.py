@@ -325,5 +325,24 @@ add_case("named_deferred_trigger_unlogged", "A row that a kept loser's deferred 
 add_case("named_deferred_trigger_unlogged_control", "It is logged after SET CONSTRAINTS ALL.", run_deferred_trigger_after_resolution, "ALL")
 
 
+def run_child_inserts_and_parent_saves(tables):
+    schema = ITEM_SCHEMA + """CREATE TABLE customer (id bigint PRIMARY KEY, code text UNIQUE, order_count int);
+        CREATE TABLE purchase (id bigint PRIMARY KEY, customer_id bigint REFERENCES customer);"""
+    with start_unless_refused(SmallCluster((HEAD,), schema, tables), "customer" in tables and "customer_code_key") as cluster, \
+            cluster.open_connection(HEAD) as first, cluster.open_connection(HEAD) as second, concurrent.futures.ThreadPoolExecutor() as executor:
+        cluster.run_sql(HEAD, "INSERT INTO customer VALUES (1, 'A', 0)")
+        for key, connection in enumerate((first, second)):
+            connection.cursor().execute(f"BEGIN; INSERT INTO purchase VALUES ({key}, 1)")
+        saves = [executor.submit(connection.cursor().execute, "UPDATE customer SET code = 'A', order_count = order_count + 1 WHERE id = 1; COMMIT")
+                 for connection in (first, second)]
+        assert_equal([save.exception().pgcode for save in saves if save.exception()], [], "the SQLSTATEs of the two transactions")
+        return "both transactions committed"
+
+
+add_case("unchanged_unique_column_deadlock", "Two transactions that each insert a child and save all columns of its parent both commit (K31).",
+         run_child_inserts_and_parent_saves, ["customer", "purchase"])
+add_case("unchanged_unique_column_deadlock_control", "They commit on local tables (K31).", run_child_inserts_and_parent_saves, ["item"])
+
+
 if __name__ == "__main__":
     sys.exit(run_cases(sys.argv[1:]))

@@ -74,6 +74,11 @@ RETURN (SELECT problem FROM pg_constraint k
       END) p (problem)
   WHERE k.conrelid = relation AND k.contype = 'p' AND problem IS NOT NULL LIMIT 1);
 
+CREATE OR REPLACE FUNCTION rowship.choose_surrogate_column(relation regclass) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT name FROM generate_series(0, 99) n, concat('row_id', nullif(n, 0)) name
+  WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attname = name) ORDER BY n LIMIT 1;
+$$;
+
 -- Returns the statements that add a generated primary key, or null if the partition key cannot be part of one.
 -- An existing row's key is a hash of its values and of its number among equal rows. So a row that two offices have gets
 -- one key, and different rows get different keys. It is negative, unlike any key from a sequence or next_key().
@@ -89,13 +94,15 @@ CREATE INDEX ON pg_temp.row_id_map (old_id);
 CREATE FUNCTION pg_temp.map_row_id(int8) RETURNS int8 LANGUAGE sql SET enable_seqscan = off AS 'SELECT new_id FROM pg_temp.row_id_map WHERE old_id = $1';
 ALTER TABLE %1$s ALTER %2$I TYPE bigint USING pg_temp.map_row_id(%2$I), ADD PRIMARY KEY (%2$I%3$s)%6$s;
 DROP FUNCTION pg_temp.hash_row, pg_temp.map_row_id;
-DROP TABLE pg_temp.row_id_map;$script$, relation,
-    (SELECT name FROM generate_series(0, 99) n, concat('row_id', nullif(n, 0)) name
-      WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attname = name) ORDER BY n LIMIT 1),
+DROP TABLE pg_temp.row_id_map;%7$s$script$, relation, rowship.choose_surrogate_column(relation),
     string_agg(DISTINCT ', ' || quote_ident(a.attname), ''),
     (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
     (SELECT ', NO FORCE ROW LEVEL SECURITY' FROM pg_class WHERE oid = relation AND relforcerowsecurity),
-    (SELECT ', FORCE ROW LEVEL SECURITY' FROM pg_class WHERE oid = relation AND relforcerowsecurity))
+    (SELECT ', FORCE ROW LEVEL SECURITY' FROM pg_class WHERE oid = relation AND relforcerowsecurity),
+    -- Inserts need it until set-up replaces the default. PostgreSQL shortens or numbers the sequence's name if it is too long or in use.
+    (SELECT format(E'\nGRANT USAGE ON SEQUENCE %s TO PUBLIC;', qualified_name)
+      FROM pg_class, concat(relname, '_', rowship.choose_surrogate_column(relation), '_seq') name, format('%s.%I', relnamespace::regnamespace, name) qualified_name
+      WHERE oid = relation AND octet_length(name) < 64 AND NOT EXISTS (SELECT FROM pg_class s WHERE s.relnamespace = pg_class.relnamespace AND s.relname = name)))
   FROM pg_partitioned_table CROSS JOIN unnest(partattrs) number LEFT JOIN pg_attribute a ON a.attrelid = partrelid AND a.attnum = number
   WHERE partrelid IN (SELECT rowship.get_table_tree(relation)) HAVING count(*) = count(a.attname);
 $$;

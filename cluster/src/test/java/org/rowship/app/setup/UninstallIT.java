@@ -1,8 +1,14 @@
 package org.rowship.app.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -12,6 +18,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ManagedProcess;
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Database;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -111,6 +120,64 @@ final class UninstallIT {
             .as(expected.getKey())
             .isEqualTo(expected.getValue().longValue());
       }
+    }
+  }
+
+  @Test
+  void roleThatOwnsNothingInsertsBeforeAndAfterTheReplication() throws Exception {
+    try (TestCluster office =
+        new TestCluster(
+                "head: {id: 1}",
+                "parcel: {}",
+                "CREATE TABLE parcel (id bigserial PRIMARY KEY, code text); CREATE TABLE scan (code text)")
+            .start()) {
+      office.executeAsAdmin(
+          "head",
+          "CREATE ROLE clerk; GRANT INSERT ON scan TO clerk; GRANT INSERT (code) ON parcel TO clerk");
+      String inserts =
+          "SET ROLE clerk; INSERT INTO scan (code) VALUES ('a'); INSERT INTO parcel (code) VALUES ('a')";
+      Path script = office.getDirectory().resolve("fix.sql");
+      office
+          .runCommand("table", "add", "scan", "--fix-script", script.toString())
+          .assertFailure("primary key");
+      office.applyMigration(Files.readString(script)).assertSuccess();
+      office.executeAsAdmin("head", inserts);
+      office.runCommand("table", "add", "scan").assertSuccess();
+      office.runCommand("table", "remove", "scan").assertSuccess();
+      office.executeAsAdmin("head", inserts);
+      office.runCommand("uninstall").assertSuccess();
+      office.executeAsAdmin("head", inserts);
+    }
+  }
+
+  @Test
+  void dropsTheSlotOfAnInterruptedSetup() throws Exception {
+    try (var database = new TestDatabase(cluster, "interrupted").create()) {
+      database.execute("CREATE TABLE item (id int PRIMARY KEY)");
+      String slots = "SELECT slot_name FROM pg_replication_slots WHERE database = 'interrupted'";
+      Installer installer = new Installer(new Database(database.adminUrl), 1, true, notice -> {});
+      assertThatThrownBy(
+              () ->
+                  installer.install(
+                      new Installer.TableSetup() {
+                        @Override
+                        public List<TableConfig> listExistingTables() {
+                          return List.of();
+                        }
+
+                        @Override
+                        public void enableTables(Connection connection, ChangeId seed)
+                            throws SQLException {
+                          connection.close();
+                          throw new SQLException("interrupted");
+                        }
+                      }))
+          .hasMessage("interrupted");
+      assertThat(database.queryStrings(slots)).hasSize(1);
+
+      database.runCommand("uninstall", "--database", database.adminUrl).assertSuccess();
+
+      assertThat(database.queryStrings(slots)).isEmpty();
     }
   }
 

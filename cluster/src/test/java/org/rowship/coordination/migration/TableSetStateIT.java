@@ -43,6 +43,8 @@ final class TableSetStateIT {
       cluster.execute("depot", statement);
       cluster.waitUntilConverged();
     }
+    // The head office then keeps no copy of the removed tables.
+    cluster.executeAsAdmin("head", "UPDATE rowship.retention SET resolved_conflict_age = '0'");
     cluster.runCommand("table", "remove", "note", "memo", "rate").assertSuccess();
     cluster.waitUntilConverged();
     cluster.execute("head", "INSERT INTO memo VALUES (2); INSERT INTO rate VALUES (2)");

@@ -11,6 +11,7 @@ import org.rowship.app.console.ScopeEndpoint;
 import org.rowship.app.console.TokenEndpoints;
 import org.rowship.app.extension.Extension;
 import org.rowship.coordination.adoption.PendingPublications;
+import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.coordination.migration.RemovedRows;
 import org.rowship.coordination.token.TokenService;
@@ -117,7 +118,12 @@ final class Operations implements AutoCloseable {
                     || tokens.isRestoringEdits()
                     || office.withheldSegments.isPending()
                     || pool.call(PendingPublications::hasPendingRows),
-            () -> pool.call(DatabaseProbes::hasUnadoptedRows),
+            tableNames ->
+                pool.call(
+                    connection ->
+                        tableNames == null
+                            ? DatabaseProbes.hasUnadoptedRows(connection)
+                            : RowStaging.hasRows(connection, tableNames)),
             () -> pool.call(RemovedRows::describeStaleTables),
             () -> pool.call(PartitionedForeignKeys::readKeys),
             () ->

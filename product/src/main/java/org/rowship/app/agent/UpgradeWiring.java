@@ -1,6 +1,7 @@
 package org.rowship.app.agent;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.rowship.coordination.migration.FirstRunProof;
 import org.rowship.coordination.migration.MigrationRecovery;
@@ -39,13 +40,16 @@ final class UpgradeWiring {
       TableDrain drain =
           new TableDrain(
               office.directory,
-              (version, onDelay) ->
-                  Convergence.tryAwaitMigration(
-                          client,
-                          version,
-                          DRAIN_TIMEOUT,
-                          result -> onDelay.accept(formatOffices(result)))
-                      .converged());
+              (version, tableNames, onDelay) -> {
+                Consumer<Convergence.Result> report =
+                    delayed -> onDelay.accept(formatOffices(delayed));
+                Convergence.Result result =
+                    Convergence.tryAwaitDrain(client, version, tableNames, DRAIN_TIMEOUT, report);
+                if (!result.converged()) {
+                  report.accept(result);
+                }
+                return result.converged();
+              });
       office.tasks.startPeriodic(
           "table-drain", TableDrain.INTERVAL, () -> drain.removeDrainedTables(office.pool));
     }

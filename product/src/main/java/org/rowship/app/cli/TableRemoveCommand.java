@@ -85,16 +85,15 @@ final class TableRemoveCommand implements Callable<Integer> {
     } else if (mode.allowsOffline) {
       return migration.issueMigration(drain, false);
     }
-    // An office that is already behind would keep the tables read-only for long.
-    awaitSavedChanges();
-    migration.runMigration(drain, false);
-    Deadline deadline = Deadline.after(timeout);
     try (Connection connection = migration.openOffice().getDatabase().connect()) {
       List<String> qualifiedNames = new ArrayList<>();
       for (String name : names) {
         TableInstaller.findName(connection, name).ifPresent(qualifiedNames::add);
       }
-      awaitRemoval(connection, qualifiedNames, deadline);
+      // An office that is already behind would keep the tables read-only for long.
+      awaitSavedChanges(qualifiedNames);
+      migration.runMigration(drain, false);
+      awaitRemoval(connection, qualifiedNames, Deadline.after(timeout));
       return migration.printReport(
           new MigrationIssuer.Report(
               MigrationProgress.read(connection).maxReceived(),
@@ -119,9 +118,15 @@ final class TableRemoveCommand implements Callable<Integer> {
     }
   }
 
-  private void awaitSavedChanges() throws IOException, InterruptedException {
+  private void awaitSavedChanges(List<String> qualifiedNames)
+      throws IOException, InterruptedException {
     Convergence.Result result =
-        Convergence.tryAwaitConvergence(new AdminClient(migration.openOffice()), timeout);
+        Convergence.tryAwaitDrain(
+            new AdminClient(migration.openOffice()),
+            Integer.MAX_VALUE,
+            qualifiedNames,
+            timeout,
+            delayed -> {});
     if (!result.converged()) {
       throw new IllegalStateException(
           result.formatDelays("nothing was changed, because offices may have unshipped changes")

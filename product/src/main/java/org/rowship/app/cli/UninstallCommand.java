@@ -3,6 +3,7 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.app.setup.Uninstaller;
@@ -41,14 +42,20 @@ final class UninstallCommand implements Callable<Integer> {
     String url = databaseUrl != null ? databaseUrl : office.findSuperuserUrl(office.open());
     try (Connection connection = new Database(url).connect()) {
       Uninstaller.Report report =
-          new Uninstaller(connection).uninstallSchema(allowsUnshipped, dryRun.isEnabled());
+          Uninstaller.removeIncompleteInstallation(connection, dryRun.isEnabled())
+              ? new Uninstaller.Report(connection.getCatalog(), List.of(), 0, null)
+              : new Uninstaller(connection).uninstallSchema(allowsUnshipped, dryRun.isEnabled());
       json.print(
           report,
           () ->
               (dryRun.isEnabled()
-                      ? "Would remove Rowship from the database %s and %s of its tables. Nothing was changed."
-                      : "Removed Rowship from the database %s and %s of its tables. Unless it is a copy, disable its agent's service, and retire its office.")
-                  .formatted(report.database(), report.tables().size()));
+                          ? "Would remove Rowship from the database %s and %s of its tables. Nothing was changed."
+                          : "Removed Rowship from the database %s and %s of its tables. Unless it is a copy, disable its agent's service, and retire its office.")
+                      .formatted(report.database(), report.tables().size())
+                  + (report.setAsideTable() == null
+                      ? ""
+                      : "\nThe table %s has the rows that were set aside and collide with the tables' rows or constraints."
+                          .formatted(report.setAsideTable())));
     }
     return 0;
   }

@@ -202,7 +202,7 @@ public record Installer(
     }
   }
 
-  private static void removeIncompleteInstallation(Connection connection) throws SQLException {
+  static void removeIncompleteInstallation(Connection connection) throws SQLException {
     int installedId = LocalState.readOfficeId(connection);
     if (installedId != Office.NONE) {
       throw new IllegalArgumentException(

@@ -4,7 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import org.rowship.coordination.adoption.RowStaging;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.adoption.StagedRowRemoval;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
@@ -14,6 +15,7 @@ import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.AgentLock;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.DefaultPrivileges;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.StampColumns;
 import org.rowship.storage.catalog.StoredFormat;
@@ -52,7 +54,12 @@ public final class Uninstaller {
   private final List<Table> tables;
   private final UnshippedEdits unshippedEdits;
 
-  public record Report(String database, List<String> tables, long unshippedCount) {}
+  /**
+   * {@code setAsideTable} has the rows that were set aside and did not fit into their tables, if
+   * any.
+   */
+  public record Report(
+      String database, List<String> tables, long unshippedCount, @Nullable String setAsideTable) {}
 
   /** Takes a superuser's auto-commit connection. */
   public Uninstaller(Connection connection) throws SQLException {
@@ -72,10 +79,27 @@ public final class Uninstaller {
     unshippedEdits = new UnshippedEdits(connection, officeId, tables);
   }
 
+  /** Removes the slot and the tables of an interrupted set-up. Returns false if there was none. */
+  public static boolean removeIncompleteInstallation(Connection connection, boolean isDryRun)
+      throws SQLException {
+    Installer.requireSuperuser(connection);
+    if (LocalState.readOfficeId(connection) != Office.NONE
+        || !Sql.hasRelation(connection, "rowship.local_state")) {
+      return false;
+    } else if (!isDryRun) {
+      connection.setAutoCommit(false);
+      Installer.removeIncompleteInstallation(connection);
+      connection.commit();
+    }
+    return true;
+  }
+
   public Report uninstallSchema(boolean allowsUnshipped, boolean isDryRun)
       throws SQLException, InterruptedException {
     if (!allowsUnshipped
-        && Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.adopted_row)")) {
+        && Sql.queryBoolean(
+            connection,
+            "SELECT EXISTS (TABLE rowship.adopted_row) OR EXISTS (TABLE rowship.adopted_value)")) {
       throw new IllegalStateException(
           "the database %s has rows that are set aside, whose edits may exist at no other office; run 'rowship office adopt' and 'rowship wait', or pass --force to put them back into its tables"
               .formatted(connection.getCatalog()));
@@ -84,7 +108,8 @@ public final class Uninstaller {
         new Report(
             connection.getCatalog(),
             tables.stream().map(Table::name).sorted().toList(),
-            waitUntilShipped());
+            waitUntilShipped(),
+            null);
     requireShipped(allowsUnshipped ? 0 : report.unshippedCount());
     if (isDryRun) {
       requireNoObstacles();
@@ -99,9 +124,10 @@ public final class Uninstaller {
     Sql.execute(connection, PREPARATION);
     FirstCopyGuard.removePolicies(connection);
     for (Table table : tables) {
-      RowStaging.restoreRows(connection, catalog, table);
+      new StagedRowRemoval(connection, table, 0).removeRows(catalog, true);
       TableRemover.removeTable(connection, table);
     }
+    String setAsideTable = exportLoggedRows();
     Sql.execute(connection, Sql.readScript("uninstall.sql"));
     // Dropping a slot cannot be rolled back. The agent replaces a missing one.
     ReplicationSlot.dropAll(connection);
@@ -109,7 +135,28 @@ public final class Uninstaller {
       waitUntilAgentBlocked();
     }
     connection.commit();
-    return report;
+    return new Report(report.database(), report.tables(), report.unshippedCount(), setAsideTable);
+  }
+
+  /**
+   * Returns the name of the new table, or null if it would be empty. Its schema admits no other
+   * role.
+   */
+  private @Nullable String exportLoggedRows() throws SQLException {
+    if (!Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.adopted_value)")) {
+      return null;
+    }
+    String schema =
+        Sql.queryString(
+            connection,
+            "SELECT name FROM generate_series(0, 9999) n, concat('set_aside', nullif(n, 0)) name WHERE to_regnamespace(name) IS NULL ORDER BY n LIMIT 1");
+    try (var unused = DefaultPrivileges.suspend(connection)) {
+      Sql.execute(
+          connection,
+          "CREATE SCHEMA %1$s; CREATE TABLE %1$s.rejected_row AS SELECT table_name, row_key, row_values, edited_at FROM rowship.adopted_value"
+              .formatted(schema));
+    }
+    return schema + ".rejected_row";
   }
 
   private boolean isAgentConnected() throws SQLException {

@@ -76,11 +76,15 @@ public final class DroppedValues {
     }
   }
 
+  static boolean canPublishValues(Connection connection) throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT has_rows AND EXISTS (TABLE rowship.adopted_value) AND NOT EXISTS (TABLE rowship.adopted_row) FROM rowship.local_state");
+  }
+
   /** Moves the values to the replicated log, once no row is set aside any more. */
   static void publishValues(Connection connection) throws SQLException {
-    if (Sql.queryBoolean(
-        connection,
-        "SELECT has_rows AND EXISTS (TABLE rowship.adopted_value) AND NOT EXISTS (TABLE rowship.adopted_row) FROM rowship.local_state")) {
+    if (canPublishValues(connection)) {
       Sql.update(
           connection,
           """

@@ -34,9 +34,12 @@ public final class PendingPublications {
         version);
   }
 
-  /** Returns whether the agent may still publish rows without an operator. */
+  /**
+   * Returns whether the agent may still publish rows or their dropped values without an operator.
+   */
   public static boolean hasPendingRows(Connection connection) throws SQLException {
-    return Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.pending_publication)");
+    return Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.pending_publication)")
+        || DroppedValues.canPublishValues(connection);
   }
 
   /** Approves the rows of first runs, and leaves the others to {@code rowship office adopt}. */

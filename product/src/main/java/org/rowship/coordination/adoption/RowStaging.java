@@ -11,7 +11,6 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
@@ -20,10 +19,8 @@ import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.log.VersionVectorStore;
-import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.ComparisonRequests;
-import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.StoredHeads;
 import org.rowship.storage.store.VisibleVersionVector;
@@ -159,37 +156,13 @@ public final class RowStaging {
         parameters);
   }
 
-  /** Puts back the rows of a table that stops being replicated before they are adopted. */
-  public static void restoreRows(Connection connection, Catalog catalog, Table table)
+  /** Returns whether rows of one of the qualified {@code tableNames} are set aside. */
+  public static boolean hasRows(Connection connection, List<String> tableNames)
       throws SQLException {
-    Sql.execute(connection, "SET LOCAL session_replication_role = replica");
-    ApplicationSettings.runUpdate(
-        connection, unused -> insertStagedRows(connection, catalog, table));
-    Sql.execute(connection, "SET LOCAL session_replication_role = DEFAULT");
-  }
-
-  private static void insertStagedRows(Connection connection, Catalog catalog, Table table)
-      throws SQLException {
-    Sql.forEachRow(
+    return Sql.queryBoolean(
         connection,
-        "SELECT counter FROM rowship.adopted_row WHERE table_id = ? AND row_values IS NOT NULL",
-        row -> {
-          List<Change> staged =
-              Sql.query(
-                  connection,
-                  "SELECT "
-                      + StoredChanges.LOSER_RECORD
-                      + " FROM rowship.adopted_row t WHERE counter = ?",
-                  StoredChanges::readChange,
-                  row.getLong(1));
-          if (!new RowStore(() -> connection, table)
-              .insertRows(catalog.upgradeChanges(staged), change -> new Arrival(0, 0))
-              .isEmpty()) {
-            throw new IllegalArgumentException(
-                "rows of " + table.name() + " are set aside; run 'rowship office adopt' first");
-          }
-        },
-        table.id());
+        "SELECT EXISTS (SELECT FROM rowship.adopted_row WHERE table_id IN (SELECT table_id FROM rowship.replicated_table WHERE relation::text = ANY (?)))",
+        (Object) tableNames.toArray(String[]::new));
   }
 
   /** Blocks the applications until the transaction ends. */

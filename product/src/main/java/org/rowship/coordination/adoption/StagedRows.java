@@ -26,7 +26,7 @@ final class StagedRows {
       SELECT %s FROM (
         SELECT *, first_value(origin) OVER w AS first_origin,
           sum(length(key) + coalesce(length(row_values), 0)) OVER (w ROWS UNBOUNDED PRECEDING EXCLUDE CURRENT ROW) AS preceding_bytes
-        FROM (SELECT * FROM rowship.adopted_row WHERE counter > ? ORDER BY counter LIMIT 2000) t WINDOW w AS (ORDER BY counter)) t
+        FROM (SELECT * FROM rowship.adopted_row WHERE counter > ? AND table_id = coalesce(?::int, table_id) ORDER BY counter LIMIT 2000) t WINDOW w AS (ORDER BY counter)) t
       WHERE origin = first_origin AND coalesce(preceding_bytes, 0) < ? ORDER BY counter
       """
           .formatted(StoredChanges.LOSER_RECORD);
@@ -56,11 +56,27 @@ final class StagedRows {
   }
 
   static List<Change> readPage(Connection connection, long afterCounter) throws SQLException {
+    return readPage(connection, afterCounter, null);
+  }
+
+  /** Reads the rows of all tables if {@code tableId} is null. */
+  static List<Change> readPage(Connection connection, long afterCounter, @Nullable Integer tableId)
+      throws SQLException {
     return Sql.query(
-        connection, PAGE, StoredChanges::readChange, afterCounter, BlockCodec.TARGET_BYTES);
+        connection,
+        PAGE,
+        StoredChanges::readChange,
+        afterCounter,
+        tableId,
+        BlockCodec.TARGET_BYTES);
   }
 
   List<Comparison> compareRows(Catalog catalog, List<Change> staged) throws SQLException {
+    return compareRows(connection, catalog, staged);
+  }
+
+  static List<Comparison> compareRows(Connection connection, Catalog catalog, List<Change> staged)
+      throws SQLException {
     List<Change> page = catalog.upgradeChanges(staged);
     IdentityHashMap<Change, Outcome> outcomes = new IdentityHashMap<>();
     for (List<Change> group : Change.groupByTable(page)) {

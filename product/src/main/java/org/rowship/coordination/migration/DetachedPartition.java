@@ -50,7 +50,7 @@ record DetachedPartition(int version, int tableId, String name, boolean hasUnsee
         hasRows
             && DiscardedValues.hasOwnChanges(
                 connection, visible.subtract(migration.headVersionVector()), officeId));
-    if (hasRows
+    if (LocalState.hasHadRows(connection)
         && expiry.keepingOfficeId() == officeId
         && !visible.containsAll(migration.headVersionVector())) {
       RemovedRows.recordStaleTable(connection, expiry.partitionName());

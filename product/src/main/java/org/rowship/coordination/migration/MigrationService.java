@@ -21,6 +21,7 @@ import org.rowship.platform.task.Signal;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.PeerStatus;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.catalog.Table;
@@ -35,6 +36,7 @@ public final class MigrationService {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration RECOVERY_INTERVAL = Duration.ofSeconds(1);
 
+  private static final Duration COPY_EXPIRY_INTERVAL = Duration.ofSeconds(30);
   private static final Duration PROBE_DELAY = Duration.ofSeconds(10);
 
   /** The awaited changes may be destroyed, and an offline office keeps a probe from showing it. */
@@ -108,6 +110,10 @@ public final class MigrationService {
     exchange.registerEndpoint(pool);
     indexBuilds.start();
     scheduler.schedule("migration-exchange", POLL_INTERVAL, exchange::sendOffers);
+    tasks.startPeriodic(
+        "final-copy-expiry",
+        COPY_EXPIRY_INTERVAL,
+        () -> pool.run(FinalCopies::deleteExpiredCopies));
     tasks.startPeriodic(
         "migration-recovery",
         RECOVERY_INTERVAL,
@@ -198,13 +204,17 @@ public final class MigrationService {
   /** Returns the tables that {@code migration} removes before they have all earlier changes. */
   private List<Table> fetchRemovedRows(Migration migration)
       throws SQLException, InterruptedException {
-    if (!replication.hasRows() || migration.change().removedTables().isEmpty()) {
+    if (migration.change().removedTables().isEmpty() || !pool.call(LocalState::hasHadRows)) {
       return List.of();
     }
     VersionVector applied = replication.getAppliedVersionVector();
     List<Table> tables =
         pool.call(connection -> RemovedRows.findOutdatedTables(connection, migration, applied));
     for (Table table : tables) {
+      // Without a link, the table would become stale although a neighbor has its rows.
+      while (isIsolated()) {
+        Thread.sleep(POLL_INTERVAL.toMillis());
+      }
       removedRows.fetchRows(migration, table);
     }
     return tables;

@@ -123,6 +123,7 @@ final class MigrationTransaction {
       throws SQLException {
     DiscardedValues.saveUnseenValues(connection, migration, catalog, officeId);
     for (Table table : outdatedTables) {
+      FirstCopyGuard.removePolicies(connection, List.of(table));
       RemovedRows.replaceRows(connection, migration, table);
     }
     TableCopy.Attempt reproduction =
@@ -520,7 +521,7 @@ final class MigrationTransaction {
     for (Table table : change.findRemovedTables(connection, catalog)) {
       DiscardedLosers.saveRows(connection, version, table);
       FirstCopyGuard.removePolicies(connection, List.of(table));
-      RowStaging.restoreRows(connection, catalog, table);
+      RemovedRows.removeStagedRows(connection, catalog, table, version);
       TableRemover.removeTable(connection, table);
     }
     SchemaChange.Drain drain = change.drain();

@@ -22,11 +22,18 @@ import org.rowship.storage.store.ChangeRelation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies a neighbor's plain table into {@code rowship.removed_row}, for {@link RemovedRows}. */
+/**
+ * Copies a neighbor's plain table, or one of the {@link FinalCopies}, into {@code
+ * rowship.removed_row}, for {@link RemovedRows}.
+ */
 public final class RemovedRowExchange {
   private static final Logger LOG = LoggerFactory.getLogger(RemovedRowExchange.class);
   private static final Endpoint<Request, Page> ENDPOINT =
       new Endpoint<>("migration/removed-rows", Request.class, Page.class);
+
+  /** A head office before format 5 fails it. */
+  private static final Endpoint<CopyRequest, Page> COPY_ENDPOINT =
+      new Endpoint<>("migration/final-copy", CopyRequest.class, Page.class);
 
   /** The first request makes the neighbor read the whole table. */
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
@@ -48,6 +55,15 @@ public final class RemovedRowExchange {
   /** {@code lastKey} is null for the first page. */
   record Request(int tableId, int schemaVersionId, byte @Nullable [] lastKey) {}
 
+  record CopyRequest(int schemaVersionId, long skippedRowCount) {}
+
+  /** Returns the rows after the first {@code rowCount}, the last of which has {@code lastKey}. */
+  @FunctionalInterface
+  private interface PageSource {
+    List<Row> fetchPage(long rowCount, byte @Nullable [] lastKey)
+        throws RpcException, InterruptedException;
+  }
+
   record Row(byte[] key, byte[] values) {}
 
   record Page(List<Row> rows) {}
@@ -58,39 +74,69 @@ public final class RemovedRowExchange {
     this.pool = pool;
     rpc.register(
         ENDPOINT, (senderId, request) -> pool.call(connection -> readPage(connection, request)));
+    rpc.register(
+        COPY_ENDPOINT,
+        (senderId, request) ->
+            new Page(
+                pool.call(
+                    connection ->
+                        FinalCopies.readPage(
+                            connection, request.schemaVersionId(), request.skippedRowCount()))));
   }
 
   /**
-   * Asks each connected neighbor until one has supplied the rows that {@code migration} expects.
+   * Asks each connected neighbor, and then the head office, until one has supplied the rows that
+   * {@code migration} expects.
    */
   void fetchRows(Migration migration, Table table) throws SQLException, InterruptedException {
+    int schemaVersionId = table.schemaVersion().id();
     for (int neighborId : replication.getConnectedIds()) {
-      pool.run(
-          connection ->
-              Sql.update(
-                  connection, "DELETE FROM rowship.removed_row WHERE table_id = ?", table.id()));
-      try {
-        for (List<Row> rows = callNeighbor(neighborId, table, null);
-            !rows.isEmpty();
-            rows = callNeighbor(neighborId, table, rows.get(rows.size() - 1).key())) {
-          storeRows(table, rows);
-        }
-        if (pool.call(
-            connection -> RemovedRows.areRowsReceived(connection, migration, table.id()))) {
-          return;
-        }
-      } catch (RpcException e) {
-        LOG.warn("cannot copy the removed table {}: {}", table.name(), e.getMessage());
+      if (tryFetchRows(
+          migration,
+          table,
+          (rowCount, lastKey) ->
+              callOffice(
+                  neighborId, ENDPOINT, new Request(table.id(), schemaVersionId, lastKey)))) {
+        return;
       }
+    }
+    int headId = replication.getTopology().getHead().id();
+    if (headId != replication.getOfficeId()) {
+      tryFetchRows(
+          migration,
+          table,
+          (rowCount, lastKey) ->
+              callOffice(headId, COPY_ENDPOINT, new CopyRequest(schemaVersionId, rowCount)));
     }
   }
 
-  private List<Row> callNeighbor(int neighborId, Table table, byte @Nullable [] lastKey)
+  private boolean tryFetchRows(Migration migration, Table table, PageSource source)
+      throws SQLException, InterruptedException {
+    pool.run(
+        connection ->
+            Sql.update(
+                connection, "DELETE FROM rowship.removed_row WHERE table_id = ?", table.id()));
+    try {
+      long rowCount = 0;
+      for (List<Row> rows = source.fetchPage(0, null);
+          !rows.isEmpty();
+          rows = source.fetchPage(rowCount, rows.get(rows.size() - 1).key())) {
+        storeRows(table, rows);
+        rowCount += rows.size();
+      }
+      return pool.call(
+          connection -> RemovedRows.areRowsReceived(connection, migration, table.id()));
+    } catch (RpcException e) {
+      LOG.warn("cannot copy the removed table {}: {}", table.name(), e.getMessage());
+      return false;
+    }
+  }
+
+  private <Q> List<Row> callOffice(int officeId, Endpoint<Q, Page> endpoint, Q request)
       throws RpcException, InterruptedException {
-    Request request = new Request(table.id(), table.schemaVersion().id(), lastKey);
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return rpc.call(neighborId, ENDPOINT, request, CALL_TIMEOUT).rows();
+        return rpc.call(officeId, endpoint, request, CALL_TIMEOUT).rows();
       } catch (RpcException e) {
         if (!e.isTimeout() || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;

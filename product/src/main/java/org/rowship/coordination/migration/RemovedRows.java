@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.rowship.coordination.adoption.StagedRowRemoval;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
@@ -16,10 +17,13 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.storage.catalog.WriteRefusal;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
@@ -58,13 +62,17 @@ public final class RemovedRows {
 
   private RemovedRows() {}
 
-  /** Returns the digest of each of {@code tables} by its ID, and blocks their writers. */
+  /**
+   * Returns the digest of each of {@code tables} by its ID, blocks their writers, and creates their
+   * {@link FinalCopies}.
+   */
   static Map<Integer, String> lockAndDigest(Connection connection, List<Table> tables)
       throws SQLException {
     Map<Integer, String> digests = new HashMap<>();
     for (Table table : tables) {
       Sql.execute(connection, "LOCK TABLE " + table.name() + " IN SHARE MODE");
       digests.put(table.id(), computeDigest(connection, table.schemaVersion()));
+      FinalCopies.createCopy(connection, table.schemaVersion());
     }
     return digests;
   }
@@ -105,6 +113,26 @@ public final class RemovedRows {
     if (!areRowsReceived(connection, migration, table.id())
         || !tryReplaceRows(connection, migration.headVersionVector(), table)) {
       recordStaleTable(connection, table.name());
+    }
+  }
+
+  /**
+   * After a {@link TableDrain}, all offices have the same rows, so those that are set aside are
+   * only logged. They return to the table after an immediate removal, and at a new office, for
+   * which the table has always been local.
+   */
+  static void removeStagedRows(Connection connection, Catalog catalog, Table table, int version)
+      throws SQLException {
+    boolean restoresRows =
+        !LocalState.hasHadRows(connection)
+            || !WriteRefusal.readTableNames(connection).contains(table.name());
+    long rowCount =
+        new StagedRowRemoval(connection, table, version).removeRows(catalog, restoresRows);
+    if (rowCount > 0) {
+      LOG.warn(
+          "{} rows of the removed table {} were set aside; they are kept in rowship.discarded_value",
+          rowCount,
+          table.name());
     }
   }
 

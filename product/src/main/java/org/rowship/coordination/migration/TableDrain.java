@@ -27,6 +27,9 @@ public final class TableDrain {
   private static final Logger LOG = LoggerFactory.getLogger(TableDrain.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(15);
 
+  /** The wait fails at once while rows are set aside, and each attempt probes all offices. */
+  private static final Duration ADOPTION_DELAY = Duration.ofSeconds(2);
+
   private final OfficeDirectory office;
   private final ConvergenceWait convergenceWait;
 
@@ -34,10 +37,10 @@ public final class TableDrain {
   public interface ConvergenceWait {
     /**
      * Returns whether each office has run the migration {@code version}, and has applied what was
-     * saved anywhere until then. Meanwhile it passes the offices that are behind to {@code
-     * onDelay}.
+     * saved anywhere until then, and has no rows of {@code tableNames} set aside. Meanwhile it
+     * passes the offices that are behind to {@code onDelay}.
      */
-    boolean awaitConvergence(int version, Consumer<String> onDelay)
+    boolean awaitConvergence(int version, List<String> tableNames, Consumer<String> onDelay)
         throws IOException, InterruptedException;
   }
 
@@ -56,12 +59,14 @@ public final class TableDrain {
     }
     Consumer<String> onDelay = delay -> recordDelay(pool, version, names, delay);
     try {
-      if (convergenceWait.awaitConvergence(version, onDelay)) {
+      if (convergenceWait.awaitConvergence(version, names, onDelay)) {
         new MigrationIssuer(
                 office,
                 new MigrationIssuer.Options(false, false, false),
                 (connection, change, catalog) -> checkLastVersion(connection, version))
             .issueMigration(SchemaChange.ofRemoval(names));
+      } else {
+        Thread.sleep(ADOPTION_DELAY.toMillis());
       }
     } catch (CancellationException e) {
       LOG.debug("the removal of {} starts again", names, e);

@@ -118,6 +118,7 @@ public final class HaltRecovery {
     }
     // Without its name, the slot is replaced, and with it the discarded changes that it holds.
     Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = false, slot_name = NULL");
+    Sql.execute(connection, "INSERT INTO rowship.discarded_copy DEFAULT VALUES");
     return stagedRowCount;
   }
 }

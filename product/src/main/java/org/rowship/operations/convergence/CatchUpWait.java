@@ -37,6 +37,6 @@ public final class CatchUpWait {
   private static Probe.Result sendProbe(AdminClient client, @Nullable VersionVector target)
       throws IOException {
     return client.call(
-        Probe.ENDPOINT, new Probe(target, PROBE_TIMEOUT.toMillis(), Set.of()), CALL_TIMEOUT);
+        Probe.ENDPOINT, new Probe(target, PROBE_TIMEOUT.toMillis(), Set.of(), null), CALL_TIMEOUT);
   }
 }

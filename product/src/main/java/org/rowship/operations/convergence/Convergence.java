@@ -67,6 +67,8 @@ public final class Convergence {
   private boolean includesMerges;
 
   private @Nullable AdminException unavailability;
+  private @Nullable List<String> removedTables;
+  private final Set<Integer> unadoptedIds = new HashSet<>();
 
   /** {@code behind} is empty if {@code converged}. */
   public record Result(boolean converged, double elapsedSeconds, List<Delay> behind) {
@@ -112,13 +114,24 @@ public final class Convergence {
     return new Convergence(client).runProbes(timeout, onDelay);
   }
 
-  /** Like {@link #tryAwaitConvergence}, but awaits no migration after {@code version}. */
-  public static Result tryAwaitMigration(
-      AdminClient client, int version, Duration timeout, Consumer<Result> onDelay)
+  /**
+   * Like {@link #tryAwaitConvergence}, but awaits no migration after {@code version}. It also
+   * fails, without waiting for an operator, if an office has rows of the qualified {@code
+   * tableNames} that are set aside.
+   */
+  public static Result tryAwaitDrain(
+      AdminClient client,
+      int version,
+      List<String> tableNames,
+      Duration timeout,
+      Consumer<Result> onDelay)
       throws IOException, InterruptedException {
     Convergence convergence = new Convergence(client);
     convergence.requiredVersion = version;
-    return convergence.runProbes(timeout, onDelay);
+    convergence.removedTables = tableNames;
+    Result result = convergence.runProbes(timeout, onDelay);
+    convergence.tasksByOfficeId.keySet().retainAll(convergence.unadoptedIds);
+    return result.converged() ? convergence.addTasks(result) : result;
   }
 
   /**
@@ -134,19 +147,22 @@ public final class Convergence {
       return result;
     }
     convergence.addMissingForeignKeys();
-    if (convergence.tasksByOfficeId.isEmpty()) {
+    return convergence.addTasks(result);
+  }
+
+  private Result addTasks(Result result) throws IOException {
+    if (tasksByOfficeId.isEmpty()) {
       return result;
     }
     return new Result(
         false,
         result.elapsedSeconds(),
         client.call(StatusService.GET, StatusRequest.ONCE).offices().stream()
-            .filter(office -> convergence.tasksByOfficeId.containsKey(office.id()))
+            .filter(office -> tasksByOfficeId.containsKey(office.id()))
             .map(
                 office ->
                     new Delay(
-                        office.name(),
-                        Objects.requireNonNull(convergence.tasksByOfficeId.get(office.id()))))
+                        office.name(), Objects.requireNonNull(tasksByOfficeId.get(office.id()))))
             .toList());
   }
 
@@ -207,7 +223,7 @@ public final class Convergence {
 
   private void sendProbe(Duration timeout) throws IOException {
     boolean captured = isCaptured();
-    Probe probe = new Probe(captured ? target : null, timeout.toMillis(), Set.of());
+    Probe probe = new Probe(captured ? target : null, timeout.toMillis(), Set.of(), removedTables);
     try {
       Probe.Result result = client.call(Probe.ENDPOINT, probe, timeout.plus(RESPONSE_MARGIN));
       if (result.unadoptedIds() == null) {
@@ -217,6 +233,8 @@ public final class Convergence {
       activeIds = result.activeIds();
       repairingIds.addAll(result.repairingIds());
       tasksByOfficeId.keySet().removeAll(result.doneIds());
+      unadoptedIds.removeAll(result.doneIds());
+      unadoptedIds.addAll(result.unadoptedIds());
       tasksByOfficeId.putAll(result.listStaleTables());
       foreignKeysByOfficeId.putAll(result.listForeignKeys());
       result.unadoptedIds().forEach(id -> tasksByOfficeId.put(id, DelayText.UNADOPTED_ROWS));

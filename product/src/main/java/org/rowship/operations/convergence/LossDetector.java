@@ -114,7 +114,7 @@ public final class LossDetector {
 
   private static ProbeAnswers runProbe(ProbeService probes)
       throws InterruptedException, AdminException {
-    return probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of())).toAnswers();
+    return probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of(), null)).toAnswers();
   }
 
   /** Returns those of {@code changes} that their own office and all reachable ones lack. */

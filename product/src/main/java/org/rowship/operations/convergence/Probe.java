@@ -1,6 +1,7 @@
 package org.rowship.operations.convergence;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,14 @@ import org.rowship.storage.catalog.MigrationProgress;
  * @param target what each office must have applied and flushed; if null, each captures its
  *     committed changes
  * @param visitedIds the offices that the probe has passed
+ * @param removedTables if not null, only these tables' rows count as set aside; an office before
+ *     format 5 ignores and drops it
  */
-record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> visitedIds) {
+record Probe(
+    @Nullable VersionVector target,
+    long timeoutMillis,
+    Set<Integer> visitedIds,
+    @Nullable List<String> removedTables) {
   static final Endpoint<Probe, Result> ENDPOINT =
       new Endpoint<>("convergence/probe", Probe.class, Result.class);
 

@@ -54,7 +54,8 @@ public final class ProbeService {
   /** Tells whether rows wait for {@code rowship office adopt}. */
   @FunctionalInterface
   public interface AdoptionCheck {
-    boolean hasUnadoptedRows() throws SQLException;
+    /** Counts the rows of all tables if {@code tableNames} is null. */
+    boolean hasUnadoptedRows(@Nullable List<String> tableNames) throws SQLException;
   }
 
   /** Describes the removed tables that lack changes from before their removal. */
@@ -231,7 +232,7 @@ public final class ProbeService {
       try {
         if (repairCheck.isRepairPending()) {
           repairingIds.add(replication.getOfficeId());
-        } else if (adoptionCheck.hasUnadoptedRows()) {
+        } else if (adoptionCheck.hasUnadoptedRows(probe.removedTables())) {
           unadoptedIds.add(replication.getOfficeId());
         }
         staleTableCheck
@@ -329,7 +330,8 @@ public final class ProbeService {
               .addAll(probe.visitedIds())
               .add(replication.getOfficeId())
               .build();
-      Probe forwarded = new Probe(probe.target(), remainingMillis * 7 / 8, visitedIds);
+      Probe forwarded =
+          new Probe(probe.target(), remainingMillis * 7 / 8, visitedIds, probe.removedTables());
       return new Call(
           System.nanoTime(),
           rpc.callAsync(neighborId, Probe.ENDPOINT, forwarded, Duration.ofMillis(remainingMillis)));

@@ -33,6 +33,13 @@ public final class LocalState {
     return Sql.queryBoolean(connection, "SELECT has_rows FROM rowship.local_state");
   }
 
+  /** Like {@link #hasRows}, but also true if {@code office recover} has discarded the rows. */
+  public static boolean hasHadRows(Connection connection) throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT has_rows OR EXISTS (TABLE rowship.discarded_copy) FROM rowship.local_state");
+  }
+
   /** Returns which outbox table takes new changes. */
   public static int readOutboxIndex(Connection connection) throws SQLException {
     return Sql.queryInt(connection, "SELECT pg_sequence_last_value('rowship.outbox_index')");

@@ -91,6 +91,18 @@ public final class SerialColumns {
         coalesce(pg_get_serial_sequence(table_name, column_name), sequence_name) name WHERE name IS NOT NULL
       """;
 
+  /**
+   * Unlike {@code rowship.draw_key}, {@code nextval} needs a privilege of each role that inserts.
+   */
+  private static final String SEQUENCE_GRANTS =
+      """
+      SELECT DISTINCT format('GRANT USAGE ON SEQUENCE %s TO %s', s.oid::regclass, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'))
+      FROM rowship.get_table_tree(?::regclass) member JOIN pg_class c ON c.oid = member JOIN pg_class s ON s.oid = ?::regclass,
+        LATERAL (SELECT c.relacl UNION ALL SELECT attacl FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped) a (acl), aclexplode(nullif(acl, '{}'))
+      WHERE privilege_type = 'INSERT' AND pg_has_role(s.relowner, 'USAGE')
+        AND NOT has_sequence_privilege(CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END, s.oid, 'USAGE, UPDATE')
+      """;
+
   private static final String SET_ALWAYS = "SET GENERATED ALWAYS";
 
   private record SerialKey(
@@ -198,6 +210,9 @@ public final class SerialColumns {
         Sql.executeGenerated(connection, SEQUENCE_REMOVAL, table, column.name());
       }
       alterColumn(connection, table, column.name(), column.restoreAction());
+      if (!isIdentity) {
+        Sql.executeGenerated(connection, SEQUENCE_GRANTS, table, column.sequence());
+      }
     }
     Sql.executeGenerated(
         connection,

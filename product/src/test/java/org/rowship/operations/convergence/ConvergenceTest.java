@@ -70,7 +70,7 @@ class ConvergenceTest {
               () -> CompletableFuture.completedFuture(true),
               () -> CompletableFuture.completedFuture(VersionVector.EMPTY),
               () -> false,
-              () -> false,
+              tableNames -> false,
               List::of,
               () -> new PartitionedForeignKeys(0, List.of()),
               List::of,
