@@ -56,36 +56,6 @@ add_case("stale_orm_delete", "An ORM delete that was loaded before a conflict's 
 add_case("stale_orm_delete_control", "So does a full save under a counter column named version.", run_stale_save, "version", FULL_SAVE_SQL)
 
 
-def run_eviction_cascade(cascade_sql, is_separate):
-    schema = """CREATE TABLE customer (id bigint PRIMARY KEY, code text UNIQUE);
-        CREATE TABLE audit (operation text); CREATE TABLE note (id int PRIMARY KEY, customer_id bigint);"""
-    bodies = {"audit_customer": ("INSERT OR DELETE", "INSERT INTO public.audit VALUES (TG_OP);"
-                                 + ("" if is_separate else f" IF TG_OP = 'DELETE' THEN {cascade_sql}; END IF;"))}
-    if is_separate:
-        bodies["cascade_customer"] = ("DELETE", f"{cascade_sql};")
-    for name, (events, body) in bodies.items():
-        schema += f"""CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body} RETURN NULL; END $$;
-            CREATE TRIGGER {name} AFTER {events} ON customer FOR EACH ROW EXECUTE FUNCTION {name}();
-            ALTER TABLE customer ENABLE ALWAYS TRIGGER {name};"""
-    with start_unless_refused(SmallCluster(TWO_OFFICES, schema, ["customer"]), not is_separate and "audit_customer") as cluster:
-        stop_agents(cluster, HUB_A)
-        cluster.run_sql(HUB_A, "INSERT INTO customer VALUES (1, 'A')", "INSERT INTO note VALUES (1, 1)")
-        cluster.run_sql(HEAD, "INSERT INTO customer VALUES (2, 'A')")
-        start_agents(cluster, HUB_A)
-        require_condition(lambda: cluster.run_sql(HUB_A, "SELECT id FROM customer") == [(2,)], "the eviction of customer 1")
-        cluster.run_sql(HEAD, "UPDATE customer SET code = 'B' WHERE id = 2")
-        require_condition(lambda: cluster.get_value(HUB_A, "SELECT count(*) FROM customer") == 2, "the return of customer 1")
-        assert_equal(cluster.run_sql(HUB_A, "TABLE note"), [(1, 1)], "the local table note, whose customer nobody has deleted")
-        return "the note has its customer"
-
-
-UPDATE_CASCADE_SQL = "UPDATE public.note SET customer_id = NULL WHERE customer_id = OLD.id"
-add_case("eviction_runs_update_cascade", "An eviction and a return leave local rows unchanged under one audit and SET NULL function.",
-         run_eviction_cascade, UPDATE_CASCADE_SQL, False)
-add_case("eviction_runs_update_cascade_control", "The same, with the cascade in a function of its own.",
-         run_eviction_cascade, UPDATE_CASCADE_SQL, True)
-
-
 def run_keys_from_ticket_table(tables, declaration_sql=""):
     schema = "CREATE TABLE ticket (id bigserial PRIMARY KEY); CREATE TABLE item (id bigint PRIMARY KEY, value text);" + declaration_sql
     refusal_pattern = "ticket" not in tables and not declaration_sql and r"ticket_id_seq|item\.id"

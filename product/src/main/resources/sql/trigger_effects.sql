@@ -55,4 +55,42 @@ inserter AS (SELECT effect.* FROM member JOIN effect USING (tgfoid, tgargs) WHER
 paired AS (
   SELECT e.*, (e.tgfoid IN (SELECT tgfoid FROM inserter) OR CASE WHEN e.targets = '{}' THEN e.routine_ids && ARRAY(SELECT unnest(routine_ids) FROM inserter)
     ELSE e.targets <@ ARRAY(SELECT unnest(targets) FROM inserter) END) IS TRUE AS sees_inserts
-  FROM effect e)
+  FROM effect e),
+-- Each statement that writes. A dynamic one has the first table that its literals name, or else the target "?".
+write_statement AS (
+  SELECT root_id, left(part[1], 6) AS verb, statement_text, NOT is_static AS is_dynamic, CASE WHEN is_static THEN name ELSE coalesce((
+      SELECT literal[1] FROM regexp_matches(statement_text, $r$['.]"?([^'".]+)"?(?=')$r$, 'g') literal
+      WHERE literal[1] IN (SELECT lower(relname) FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'f')) LIMIT 1), '?') END AS target,
+    assignments, condition, ARRAY(SELECT c[1] FROM regexp_matches(assignments, $r$(?:^|,)\s*"?([^\s"=,()]+)"?\s*=$r$, 'g') c) AS column_names
+  FROM source, regexp_split_to_table(body, $r$;|(?=\m(?:delete\s+from|(?:insert|merge)\s+into|truncate|update)\s)$r$) statement_text,
+    regexp_match(statement_text, $r$^(delete\s+from|(?:insert|merge)\s+into|truncate(?:\s+table)?|update(?=.*\mset\M))$r$
+      || $r$\s+(?:only\s+)?(?:(?:"[^"]+"|[^\s."'(),;]+)\s*\.)?(?:"([^"]+)"|([^\s."'(),;]+)|')$r$) part,
+    concat(part[2], part[3]) name, LATERAL (SELECT name IN (SELECT lower(relname) FROM pg_class)) s (is_static),
+    regexp_replace(substring(statement_text FROM $r$\mset\M(.*)$r$), $r$\mwhere\M.*$r$, '') assignments,
+    concat(substring(statement_text FROM $r$\mwhere\M(.*)$r$)) condition
+  WHERE part IS NOT NULL AND (is_static OR name ~ '^$|[%$]' AND body ~ '\mexecute\M')),
+-- The writes of a paired trigger that the return of the row does not undo. One that names is_internal_write decides that itself.
+irreversible_write (tgfoid, tgargs, action, target) AS (
+  SELECT tgfoid, tgargs, 'delete', ltrim(target, '.') FROM paired p JOIN verb_effect w USING (tgfoid, tgargs), unnest(w.targets) target
+  WHERE sees_inserts AND strpos(p.full_text, 'is_internal_write') = 0 AND w.verb_pattern = 'delete|truncate' AND target IS NOT NULL AND NOT EXISTS (
+    SELECT FROM inserter JOIN verb_effect i USING (tgfoid, tgargs) WHERE i.verb_pattern = 'insert|merge' AND target = ANY (i.targets))
+  UNION
+  SELECT tgfoid, tgargs, CASE verb WHEN 'update' THEN verb ELSE 'delete' END, CASE target WHEN '?' THEN 'a table with a computed name' ELSE target END
+  FROM paired p JOIN write_statement w ON root_id = tgfoid,
+    LATERAL (SELECT bool_or(i.verb ~ 'insert|merge') IS TRUE,
+        -- The update of a changed key finds its rows by OLD, so it does not run for an insert.
+        bool_or(i.verb = 'update' AND i.column_names && w.column_names AND (i.root_id, i.statement_text) <> (w.root_id, w.statement_text)
+          AND (i.condition !~ '\mold[._]' OR i.condition ~ '\mnew[._]')) IS TRUE
+      FROM write_statement i WHERE i.root_id IN (SELECT tgfoid FROM inserter)
+        AND (i.target = w.target OR w.target = '?' AND strpos(p.full_text, quote_literal(i.target)) > 0)) c (is_inserted, is_reassigned),
+    -- Once it has overwritten the column by which it finds the rows, no trigger finds them again.
+    LATERAL (SELECT EXISTS (SELECT FROM regexp_matches(w.condition, $r$([^\s"=,().]+)"?\s*(?:=|\min\M)(?!\s*(?:true\M|false\M|['0-9]))$r$, 'g') compared
+      WHERE compared[1] = ANY (w.column_names))) u (is_unlinking)
+  WHERE sees_inserts AND strpos(p.full_text, 'is_internal_write') = 0 AND CASE
+    WHEN verb <> 'update' THEN verb !~ 'insert|merge' AND is_dynamic AND NOT is_inserted
+    WHEN statement_text ~ '\mnew[._]' OR is_reassigned THEN false
+    WHEN is_unlinking THEN true
+    WHEN is_inserted THEN false
+    -- A helper or a variable can hide OLD. A constant is then the sign of a cascade, and any other value that of a total.
+    ELSE statement_text ~ '\mold[._]' OR condition <> '' AND p.full_text !~ 'coalesce\s*\(\s*new\M|=\s*new\s*;' AND p.full_text ~ '\mold[._]'
+      AND assignments ~ $r$^(?:[^=]*=\s*(?:null|default|true|false|'+[^']*'+|-?[0-9]+)\s*(?:,|$))+\Z$r$ END)

@@ -8,12 +8,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.testing.TestCluster;
 
 /** A replica trigger that both maintains local data and cascades is refused. */
 class MixedTriggerIT {
   private static final String CASCADE = "DELETE FROM note";
   private static final String CASCADE_REFUSAL = "deletes from note, which no insert trigger fills";
+  private static final String CONDITION =
+      "SELECT pg_get_triggerdef(oid) ~ 'skips_trigger.false' FROM pg_trigger WHERE tgname = 'on_delete'";
   private static final String ENABLE =
       "ALTER TABLE %s ENABLE ALWAYS TRIGGER on_insert, ENABLE ALWAYS TRIGGER on_delete";
 
@@ -56,11 +59,47 @@ class MixedTriggerIT {
           @ IF TG_OP = 'INSERT' THEN INSERT INTO entry DEFAULT VALUES; ELSE DELETE FROM entry; DELETE FROM note; END IF @ deletes from note
           UPDATE total SET n = n + 1 @ UPDATE total SET n = n - 1; DELETE FROM note @ maintains total
           INSERT INTO entry DEFAULT VALUES @ DELETE FROM entry; UPDATE note SET id = NULL @ maintains entry
+          @ INSERT INTO entry DEFAULT VALUES; UPDATE note SET parcel_id = NULL WHERE parcel_id = OLD.id @ updates note
+          @ INSERT INTO entry DEFAULT VALUES; UPDATE public."note" n SET deleted_at = now() WHERE n.parcel_id = OLD.id @ updates note
+          @ INSERT INTO entry DEFAULT VALUES; DECLARE k int := OLD.id; BEGIN UPDATE note SET is_orphan = true WHERE parcel_id = k; END @ updates note
+          @ UPDATE note SET parcel_id = NEW.id WHERE parcel_id = OLD.id; UPDATE note SET parcel_id = 0 WHERE parcel_id = OLD.id @ updates note
+          INSERT INTO note VALUES (NEW.id) @ UPDATE note SET parcel_id = NULL WHERE parcel_id = OLD.id @ updates note
+          @ INSERT INTO entry DEFAULT VALUES; EXECUTE format('DELETE FROM public.%I WHERE id = $1', 'note') USING OLD.id @ deletes from note
+          @ INSERT INTO entry DEFAULT VALUES; EXECUTE 'DELETE FROM ' || TG_ARGV[0] @ deletes from a table with a computed name
+          @ INSERT INTO entry DEFAULT VALUES; EXECUTE format('UPDATE %I SET id = NULL WHERE id = $1', 'note') USING OLD.id @ updates note
           """)
   void refusesToEnableIt(String insertBody, String deleteBody, String cause) throws Exception {
     createTriggers("parcel", insertBody, deleteBody);
     assertThatThrownBy(() -> cluster.execute("head", ENABLE.formatted("parcel")))
         .hasMessageContainingAll("on_delete on public.parcel " + cause, "function of their own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "IF TG_OP = 'INSERT' THEN UPDATE total SET n = n + 1; ELSE UPDATE total SET n = n - 1; END IF",
+        "IF TG_OP = 'INSERT' THEN UPDATE total SET n = n + 1 WHERE k = NEW.id; ELSE UPDATE total SET n = n - 1 WHERE k = OLD.id AND n > 0; END IF",
+        "UPDATE total SET n = n + coalesce(NEW.id, 0) - coalesce(OLD.id, 0)",
+        "UPDATE total SET n = n - 1 WHERE k = OLD.id; INSERT INTO total VALUES (NEW.id, 1) ON CONFLICT (k) DO UPDATE SET n = total.n + 1",
+        "DECLARE key int := coalesce(NEW.id, OLD.id); BEGIN UPDATE total SET is_stale = true WHERE k = key; END",
+        "UPDATE total SET n = (SELECT count(*) FROM parcel)",
+        "EXECUTE format('DELETE FROM %I', TG_ARGV[0]); EXECUTE format('INSERT INTO %I SELECT $1', TG_ARGV[0]) USING NEW.id"
+      })
+  void totalOrCopySeesARemoval(String body) throws Exception {
+    createTriggers("parcel", null, body);
+    cluster.execute("head", ENABLE.formatted("parcel"));
+    assertThat(cluster.queryStrings("head", CONDITION)).containsExactly("f");
+  }
+
+  @Test
+  void cascadeFromAnEarlierReleaseDoesNotSeeARemoval() throws Exception {
+    createTriggers(
+        "parcel",
+        null,
+        "INSERT INTO entry DEFAULT VALUES; UPDATE note SET id = NULL WHERE id = OLD.id");
+    // The event trigger does not refuse the agent, which replays old migrations and upgrades.
+    cluster.execute("head", "SET application_name = rowship; " + ENABLE.formatted("parcel"));
+    assertThat(cluster.queryStrings("head", CONDITION)).containsExactly("t");
   }
 
   @Test
