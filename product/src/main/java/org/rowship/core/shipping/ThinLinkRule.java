@@ -1,7 +1,10 @@
 package org.rowship.core.shipping;
 
+import com.google.common.collect.EvictingQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
+import java.util.Queue;
 
 /**
  * Decides whether a link is thin: so slow that fewer bytes are worth more CPU. A host that pauses
@@ -26,10 +29,20 @@ public final class ThinLinkRule {
 
   private static final double MAX_STEADY_RATIO = 1.3;
 
+  /**
+   * A traffic shaper passes a burst after each idle time, which proves a false speed. Unlike a busy
+   * host, it then delays every frame, and delivers at rates within the ratio for this many
+   * intervals.
+   */
+  private static final int MIN_SHAPED_INTERVAL_COUNT = 5;
+
+  private static final double MAX_SHAPED_RATIO = 1.2;
+
   /** The encodings end if whole rows would take less than this share of a higher proven speed. */
   private static final double MAX_WHOLE_ROW_UTILIZATION = 0.7;
 
   private static final long MIN_HOLD_NANOS = 1_000_000_000L;
+  private static final int HOLD_FACTOR = 8;
   private static final long MAX_HOLD_NANOS = 128_000_000_000L;
 
   /** They also end if whole rows would take less than this share of the speed at saturation. */
@@ -59,6 +72,7 @@ public final class ThinLinkRule {
 
   private final Deque<Interval> recentIntervals = new ArrayDeque<>();
   private final Deque<Double> saturatedSpeeds = new ArrayDeque<>();
+  private final Queue<Interval> lastIntervals = EvictingQueue.create(MIN_SHAPED_INTERVAL_COUNT);
   private double provenSpeed;
   private double saturatedSpeed;
   private boolean isThin;
@@ -96,10 +110,14 @@ public final class ThinLinkRule {
     recentIntervals.removeIf(old -> interval.endNanos - old.endNanos > PROOF_LIFETIME_NANOS);
     provenSpeed = recentIntervals.stream().mapToDouble(Interval::provenSpeed).max().orElseThrow();
 
-    if (interval.wasWindowFull
-        && interval.deliveryRate >= MIN_SATURATED_UTILIZATION * interval.speed
-        && interval.deliveryRate >= MIN_PROVEN_SHARE * provenSpeed) {
+    lastIntervals.add(interval);
+
+    if (isSaturatedAt(interval, provenSpeed)) {
       recordSaturation(interval.speed);
+    } else if (isShaped()) {
+      lastIntervals.forEach(shaped -> recordSaturation(shaped.speed));
+      holdNanos = Math.max(holdNanos, HOLD_FACTOR * MIN_HOLD_NANOS);
+      needlessNanos = 0;
     } else {
       saturatedSpeeds.clear();
     }
@@ -108,6 +126,22 @@ public final class ThinLinkRule {
     remainingPauseNanos = Math.max(0, remainingPauseNanos - elapsedNanos);
     checkProvenSpeed(interval, elapsedNanos);
     checkLightLoad(interval, elapsedNanos);
+  }
+
+  private static boolean isSaturatedAt(Interval interval, double provenSpeed) {
+    return interval.wasWindowFull
+        && interval.deliveryRate >= MIN_SATURATED_UTILIZATION * interval.speed
+        && interval.deliveryRate >= MIN_PROVEN_SHARE * provenSpeed;
+  }
+
+  private boolean isShaped() {
+    DoubleSummaryStatistics rates =
+        lastIntervals.stream()
+            .filter(interval -> isSaturatedAt(interval, interval.provenSpeed))
+            .mapToDouble(Interval::deliveryRate)
+            .summaryStatistics();
+    return rates.getCount() == MIN_SHAPED_INTERVAL_COUNT
+        && rates.getMax() < MAX_SHAPED_RATIO * rates.getMin();
   }
 
   private void checkProvenSpeed(Interval interval, long elapsedNanos) {
@@ -150,7 +184,7 @@ public final class ThinLinkRule {
       // again. Unlike a busy host, it then has the same speed as before.
       holdNanos =
           isSteady(saturatedSpeed, speed)
-              ? Math.min(MAX_HOLD_NANOS, 8 * holdNanos)
+              ? Math.min(MAX_HOLD_NANOS, HOLD_FACTOR * holdNanos)
               : MIN_HOLD_NANOS;
       isThin = true;
     }

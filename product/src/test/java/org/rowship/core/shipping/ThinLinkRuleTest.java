@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends backlogs and live changes over a modelled link, in steps of 1 ms. */
 class ThinLinkRuleTest {
@@ -137,6 +138,21 @@ class ThinLinkRuleTest {
     burstBytes = 32 << 10;
     runLink(400, 600_000);
     assertThat(thinMillis).isGreaterThan(560_000);
+  }
+
+  /** The encodings leave the link partly idle, so its bucket refills and proves a false speed. */
+  @ParameterizedTest
+  @ValueSource(ints = {32 << 10, 128 << 10, 512 << 10})
+  void shapedLinkToASlowDecoderGetsWholeRowsOnlyBriefly(int bucketBytes) {
+    mbitPerSecond = 10;
+    burstBytes = bucketBytes;
+    thinHandlingNanos = 25 * MILLISECOND;
+    while (!rule.isThin() && nowNanos < 10_000 * MILLISECOND) {
+      runLink(BACKLOG, 100);
+    }
+    thinMillis = 0;
+    runLink(BACKLOG, 60_000);
+    assertThat(thinMillis).isGreaterThan(57_000);
   }
 
   @Test
