@@ -86,8 +86,8 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
 
   @Override
   public synchronized @Nullable Segment findReadyChanges(
-      int channel, VersionVector candidates, VersionVector applied) {
-    List<Change> ready = gate.findReadyTransfers(channel, candidates::contains, applied);
+      int channel, VersionVector excluded, VersionVector applied) {
+    List<Change> ready = gate.findReadyTransfers(channel, id -> !excluded.contains(id), applied);
     return ready.isEmpty()
         ? null
         : Segment.ofChanges(ready.get(0).id().origin(), Segment.collectCounters(ready), ready);

@@ -1,12 +1,17 @@
 package org.rowship.core.token;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.codec.BlockCodec;
@@ -22,8 +27,21 @@ import org.rowship.core.version.VersionVector;
 final class DeferredTransfers {
   private static final int MAX_BYTES = 1 << 20;
 
-  private final Map<ChangeId, Change> transfersById = new LinkedHashMap<>();
+  private static final Comparator<Change> EPOCH_ORDER =
+      Comparator.comparingLong(DeferredTransfers::getEpoch)
+          .thenComparingLong(transfer -> transfer.id().origin())
+          .thenComparingLong(transfer -> transfer.id().counter());
+
+  private final Map<ChangeId, Change> transfersById = new HashMap<>();
+  private final Map<RowKey, NavigableSet<Change>> transfersByKey = new LinkedHashMap<>();
   private final IntPredicate hasTokenCondition;
+  private long byteCount;
+
+  /** Null after each modification. */
+  private @Nullable VersionVector bases;
+
+  /** The argument of the last {@link #removeApplied}, which many segments share. */
+  private VersionVector lastApplied = VersionVector.EMPTY;
 
   DeferredTransfers(IntPredicate hasTokenCondition) {
     this.hasTokenCondition = hasTokenCondition;
@@ -42,69 +60,112 @@ final class DeferredTransfers {
   }
 
   void removeApplied(VersionVector applied) {
-    transfersById.keySet().removeIf(applied::contains);
+    if (!applied.equals(lastApplied)) {
+      lastApplied = applied;
+      transfersByKey.values().removeIf(transfers -> removeApplied(transfers, applied));
+    }
+  }
+
+  /** Returns whether {@code transfers} is empty afterwards. */
+  private boolean removeApplied(NavigableSet<Change> transfers, VersionVector applied) {
+    for (Iterator<Change> iterator = transfers.iterator(); iterator.hasNext(); ) {
+      Change transfer = iterator.next();
+      if (applied.contains(transfer.id())) {
+        iterator.remove();
+        transfersById.remove(transfer.id());
+        byteCount -= transfer.getByteCount();
+        bases = null;
+      }
+    }
+    return transfers.isEmpty();
   }
 
   /** Defers all waiting transfers of a segment or none, so that its rest need not wait. */
   void addWaitingTransfers(List<Change> changes, Predicate<Change> hasBase) {
-    Map<RowKey, Long> minEpochs = findMinEpochs();
+    Map<RowKey, Long> minEpochs = new HashMap<>();
     List<Change> waiting = new ArrayList<>();
     for (Change change : changes) {
-      long epoch = change.stamp().tokenEpoch();
+      long epoch = getEpoch(change);
+      NavigableSet<Change> earlier = transfersByKey.get(change.key());
       if (change.mayBeTransfer()
-          && (minEpochs.getOrDefault(change.key(), epoch) < epoch || !hasBase.test(change))) {
+          && ((earlier != null && getEpoch(earlier.first()) < epoch)
+              || minEpochs.getOrDefault(change.key(), epoch) < epoch
+              || !hasBase.test(change))) {
         minEpochs.merge(change.key(), epoch, Math::min);
         waiting.add(change);
       }
     }
-    if (waiting.stream().allMatch(this::isDeferrable)
-        && Change.sumByteCounts(List.copyOf(transfersById.values())) < MAX_BYTES) {
-      waiting.forEach(transfer -> transfersById.put(transfer.id(), transfer));
+    if (waiting.stream().allMatch(this::isDeferrable) && byteCount < MAX_BYTES) {
+      waiting.forEach(this::addTransfer);
+    }
+  }
+
+  private void addTransfer(Change transfer) {
+    if (transfersById.putIfAbsent(transfer.id(), transfer) == null) {
+      transfersByKey
+          .computeIfAbsent(transfer.key(), key -> new TreeSet<>(EPOCH_ORDER))
+          .add(transfer);
+      byteCount += transfer.getByteCount();
+      bases = null;
     }
   }
 
   VersionVector getBases() {
-    return Change.findTransferBases(List.copyOf(transfersById.values()));
+    if (bases == null) {
+      bases = Change.findTransferBases(List.copyOf(transfersById.values()));
+    }
+    return bases;
   }
 
-  /** Returns the bases of the transfers in {@code changes}, and their rows' deferred transfers. */
+  /**
+   * Returns the bases of the transfers in {@code changes}, and the deferred transfers of their rows
+   * with the next lower epoch.
+   */
   VersionVector findPredecessors(List<Change> changes) {
     VersionVector.Builder predecessors = Change.findTransferBases(changes).toBuilder();
-    Map<RowKey, Long> epochsByKey = new HashMap<>();
-    changes.stream()
-        .filter(change -> change.mayBeTransfer())
-        .forEach(transfer -> epochsByKey.put(transfer.key(), transfer.stamp().tokenEpoch()));
-    transfersById.values().stream()
-        .filter(
-            earlier -> earlier.stamp().tokenEpoch() < epochsByKey.getOrDefault(earlier.key(), 0L))
-        .forEach(earlier -> predecessors.add(VersionVector.of(earlier.id())));
+    for (Change change : changes) {
+      NavigableSet<Change> transfers = transfersByKey.get(change.key());
+      if (transfers != null && change.mayBeTransfer()) {
+        long previousEpoch = 0;
+        for (Change earlier : transfers.descendingSet()) {
+          if (getEpoch(earlier) < previousEpoch) {
+            break;
+          } else if (getEpoch(earlier) < getEpoch(change)) {
+            previousEpoch = getEpoch(earlier);
+            predecessors.add(VersionVector.of(earlier.id()));
+          }
+        }
+      }
+    }
     return predecessors.build();
   }
 
-  /** Returns up to one block of transfers, of one origin, that no longer wait. */
+  /**
+   * Returns up to one block of transfers, of one origin, that no longer wait. A row's transfers can
+   * follow each other in it, because a busy row has too many for one transaction each.
+   */
   List<Change> findReadyTransfers(Predicate<Change> hasBase) {
     List<Change> ready = new ArrayList<>();
-    Map<RowKey, Long> minEpochs = findMinEpochs();
-    long byteCount = 0;
-    for (Change transfer : transfersById.values()) {
-      if (transfer.stamp().tokenEpoch() == minEpochs.getOrDefault(transfer.key(), 0L)
-          && hasBase.test(transfer)
-          && byteCount < BlockCodec.TARGET_BYTES
-          && (ready.isEmpty() || ready.get(0).id().origin() == transfer.id().origin())) {
-        ready.add(transfer);
-        byteCount += transfer.getByteCount();
+    long readyByteCount = 0;
+    for (NavigableSet<Change> transfers : transfersByKey.values()) {
+      long maxEpoch = Long.MAX_VALUE;
+      for (Change transfer : transfers) {
+        if (getEpoch(transfer) > maxEpoch || readyByteCount >= BlockCodec.TARGET_BYTES) {
+          break;
+        } else if (hasBase.test(transfer)
+            && (ready.isEmpty() || ready.get(0).id().origin() == transfer.id().origin())) {
+          ready.add(transfer);
+          readyByteCount += transfer.getByteCount();
+        } else {
+          maxEpoch = getEpoch(transfer);
+        }
       }
     }
     return ready;
   }
 
-  private Map<RowKey, Long> findMinEpochs() {
-    Map<RowKey, Long> minEpochs = new HashMap<>();
-    transfersById
-        .values()
-        .forEach(
-            transfer -> minEpochs.merge(transfer.key(), transfer.stamp().tokenEpoch(), Math::min));
-    return minEpochs;
+  private static long getEpoch(Change change) {
+    return change.stamp().tokenEpoch();
   }
 
   /**

@@ -216,7 +216,7 @@ public final class Applier {
       signal.await(
           delayNanos > 0
               ? Duration.ofNanos(delayNanos)
-              : scheduler.hasFailures() ? RETRY_POLL_INTERVAL : IDLE_POLL_INTERVAL);
+              : scheduler.needsPolling(nowNanos) ? RETRY_POLL_INTERVAL : IDLE_POLL_INTERVAL);
     }
   }
 

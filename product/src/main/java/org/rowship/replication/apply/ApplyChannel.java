@@ -17,7 +17,10 @@ final class ApplyChannel {
   private static final Duration REPORTED_FAILURE_DURATION = Duration.ofMillis(200);
 
   private static final Duration REPORTED_GATE_DURATION = Duration.ofSeconds(5);
-  private static final Duration OVERDUE_GATE_DURATION = Duration.ofSeconds(1);
+
+  /** A base that arrives in the same rounds of live traffic is applied within this time. */
+  private static final Duration OVERDUE_GATE_DURATION = Duration.ofMillis(100);
+
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
 
   /** A migration stops the channel of each office that has run it first, usually for a moment. */
@@ -104,6 +107,13 @@ final class ApplyChannel {
     return wait.needsMigration()
         ? waitNanos > REPORTED_MIGRATION_DURATION.toNanos()
         : failureCount > 1 && waitNanos > REPORTED_FAILURE_DURATION.toNanos();
+  }
+
+  /** Returns whether the channel can continue soon without a commit or a new log entry. */
+  boolean needsPolling(long nowNanos) {
+    return failureCount > 0
+        || partialEntries.isPollPending()
+        || (gateWait != null && !isGateWaitAbove(OVERDUE_GATE_DURATION.multipliedBy(2), nowNanos));
   }
 
   /** Returns the number of changes that no batch has taken yet. */

@@ -164,8 +164,9 @@ public final class ApplyScheduler {
     channels.values().forEach(channel -> channel.cancelRetryDelay(nowNanos));
   }
 
-  public boolean hasFailures() {
-    return channels.values().stream().anyMatch(channel -> channel.getFailureCount() > 0);
+  /** See {@link ApplyChannel#needsPolling}. */
+  public boolean needsPolling(long nowNanos) {
+    return channels.values().stream().anyMatch(channel -> channel.needsPolling(nowNanos));
   }
 
   /** Returns the position in each channel up to which all entries are applied. */

@@ -20,10 +20,11 @@ public interface ChangeDeferrer {
   }
 
   /**
-   * Returns deferred {@code candidates} that {@code applied} lacks and that may follow it, or null.
+   * Returns deferred changes outside {@code excluded} that {@code applied} lacks and that may
+   * follow it, or null.
    */
   default @Nullable Segment findReadyChanges(
-      int channel, VersionVector candidates, VersionVector applied) {
+      int channel, VersionVector excluded, VersionVector applied) {
     return null;
   }
 }

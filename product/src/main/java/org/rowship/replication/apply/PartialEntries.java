@@ -16,7 +16,11 @@ import org.rowship.storage.log.LogEntry;
  * so the log keeps them and a restart reads them again.
  */
 final class PartialEntries {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  /** Only a probe for destroyed bases ends a wait without a commit. */
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** A poll reads all deferred changes, so this bounds its share of the scheduler's thread. */
+  private static final long POLL_INTERVAL_NANOS_PER_ENTRY = 5000;
 
   private static final Duration REPORTED_DURATION = Duration.ofSeconds(45);
 
@@ -26,7 +30,9 @@ final class PartialEntries {
   private final int channel;
   private final ChangeDeferrer deferrer;
   private final NavigableMap<Long, Entry> entriesByEnd = new TreeMap<>();
-  private long pollAtNanos;
+  private long polledAtNanos;
+  private VersionVector polledApplied = VersionVector.EMPTY;
+  private boolean isPollPending;
 
   PartialEntries(int channel, ChangeDeferrer deferrer) {
     this.channel = channel;
@@ -47,29 +53,47 @@ final class PartialEntries {
     VersionVector deferred = entry.segment().getVersionVector().subtract(rest.getVersionVector());
     entriesByEnd.put(
         entry.end().position(),
-        new Entry(cursor.getPosition(), entry.sourceId(), deferred, pollAtNanos));
+        new Entry(cursor.getPosition(), entry.sourceId(), deferred, polledAtNanos));
     return new LogEntry(rest, entry.sourceId(), entry.end());
   }
 
   /** Returns deferred changes that may start, once all that precedes them has committed. */
   @Nullable LogEntry findReadyEntry(
       ChannelPosition committed, VersionVector applied, long nowNanos) {
+    isPollPending = false;
     if (entriesByEnd.isEmpty()) {
-      pollAtNanos = nowNanos;
+      polledAtNanos = nowNanos;
       return null;
-    } else if (nowNanos - pollAtNanos < 0) {
-      return null;
+    } else if (nowNanos - polledAtNanos < IDLE_POLL_INTERVAL.toNanos()) {
+      if (applied.equals(polledApplied)) {
+        return null;
+      } else if (nowNanos - polledAtNanos < POLL_INTERVAL_NANOS_PER_ENTRY * entriesByEnd.size()) {
+        isPollPending = true;
+        return null;
+      }
     }
     int sourceId = entriesByEnd.firstEntry().getValue().sourceId();
     entriesByEnd.values().removeIf(entry -> applied.containsAll(entry.deferred()));
-    VersionVector.Builder candidates = new VersionVector.Builder();
+    VersionVector.Builder uncommitted = new VersionVector.Builder();
     entriesByEnd
-        .headMap(committed.position(), true)
+        .tailMap(committed.position(), false)
         .values()
-        .forEach(entry -> candidates.add(entry.deferred()));
-    Segment ready = deferrer.findReadyChanges(channel, candidates.build(), applied);
-    pollAtNanos = ready == null ? nowNanos + POLL_INTERVAL.toNanos() : nowNanos;
-    return ready == null ? null : new LogEntry(ready, sourceId, committed);
+        .forEach(entry -> uncommitted.add(entry.deferred()));
+    Segment ready = deferrer.findReadyChanges(channel, uncommitted.build(), applied);
+    if (ready != null) {
+      // The scheduler may not take the entry, and asks again.
+      return new LogEntry(ready, sourceId, committed);
+    }
+    polledAtNanos = nowNanos;
+    polledApplied = applied;
+    return null;
+  }
+
+  /**
+   * Returns whether a commit may have ended a wait that {@link #findReadyEntry} has not examined.
+   */
+  boolean isPollPending() {
+    return isPollPending;
   }
 
   ApplyScheduler.@Nullable Wait getReportedWait(long nowNanos) {

@@ -11,12 +11,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.ChangeKind;
@@ -26,6 +28,7 @@ import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.status.FakeReplication;
 import org.rowship.replication.apply.ApplyFailure;
@@ -46,6 +49,36 @@ class TokenGateTest {
       reorderedCount += new Run(seed).applyHistory();
     }
     assertThat(reorderedCount).isPositive();
+  }
+
+  @Test
+  void waitingGrantDelaysAnotherRowsGrantBy100Milliseconds() throws SQLException {
+    Run run = new Run(0);
+    run.appendGrants(List.of(1, 2));
+    run.applied = VersionVector.of(createReleaseId(2));
+    ApplyScheduler scheduler = run.startScheduler(Mark.START, 0);
+    assertThat(run.applyBatches(scheduler, 10)).isZero();
+    assertThat(scheduler.needsPolling(Duration.ofMillis(10).toNanos())).isTrue();
+    assertThat(run.applyBatches(scheduler, 111)).isOne();
+  }
+
+  @Test
+  void deferredGrantsOfOneRowShareTheFirstBatchAfterTheirBases() throws SQLException {
+    Run run = new Run(0);
+    run.appendGrants(Collections.nCopies(500, 1));
+    ApplyScheduler scheduler = run.startScheduler(Mark.START, 0);
+    for (int millis : List.of(10, 2000, 2010)) {
+      assertThat(run.applyBatches(scheduler, millis)).isZero();
+    }
+    assertThat(scheduler.needsPolling(Duration.ofMillis(2010).toNanos())).isFalse();
+    run.applied =
+        VersionVector.of(
+            createReleaseId(1).origin(), CounterSet.of(LongStream.rangeClosed(1, 500).toArray()));
+    assertThat(run.applyBatches(scheduler, 2020)).isEqualTo(500);
+  }
+
+  private static ChangeId createReleaseId(long counter) {
+    return new ChangeId(2L << 48, counter);
   }
 
   @Test
@@ -93,6 +126,37 @@ class TokenGateTest {
         commitTransaction(1 + random.nextInt(OFFICE_COUNT), rows);
       }
       List.copyOf(log.keySet()).forEach(this::joinSegments);
+    }
+
+    /** Replaces the log by one grant for each key. The bases are consecutive changes of a hub. */
+    void appendGrants(List<Integer> keys) {
+      log.clear();
+      for (int counter = 1; counter <= keys.size(); counter++) {
+        ChangeId id = new ChangeId((long) HEAD_ID << 48, counter);
+        Stamp stamp = new Stamp(id, 3 * counter, 0, 3, 2 * counter + 1);
+        List<Change> changes =
+            List.of(
+                new Change(
+                    TableTokens.createKey(keys.get(counter - 1)),
+                    1,
+                    null,
+                    stamp,
+                    createReleaseId(counter)));
+        appendSegment(Segment.ofChanges(id.origin(), Segment.collectCounters(changes), changes));
+      }
+    }
+
+    /** Commits the batches of one scheduling round, and returns their change count. */
+    long applyBatches(ApplyScheduler scheduler, long nowMillis) throws SQLException {
+      long nowNanos = Duration.ofMillis(nowMillis).toNanos();
+      long initialCount = applied.getCount();
+      List<ScheduledBatch> batches = new ArrayList<>();
+      scheduler.scheduleBatches(applied, nowNanos, batches::add);
+      for (ScheduledBatch batch : batches) {
+        applied = applied.union(batch.collectVersionVector());
+        scheduler.recordResult(batch, null, nowNanos);
+      }
+      return applied.getCount() - initialCount;
     }
 
     /** Edits or transfers some of the rows that {@code officeId} holds. */

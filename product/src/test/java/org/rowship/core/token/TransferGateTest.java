@@ -51,7 +51,9 @@ class TransferGateTest {
     assertThat(gate.getAwaitedBases(RELEASE)).isEqualTo(createChanges(HOLDER_ID, 2));
 
     VersionVector applied = RELEASE.union(createChanges(HOLDER_ID, 2));
-    assertThat(gate.findReadyTransfers(MANAGER_ID, id -> true, applied)).containsExactly(blocked);
+    assertThat(gate.findReadyTransfers(MANAGER_ID, sameRow.id()::equals, applied)).isEmpty();
+    assertThat(gate.findReadyTransfers(MANAGER_ID, id -> true, applied))
+        .containsExactly(blocked, sameRow);
     assertThat(gate.findReadyTransfers(MANAGER_ID, id -> true, applied.union(FIRST_GRANT)))
         .containsExactly(sameRow);
   }
