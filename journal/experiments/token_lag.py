@@ -24,16 +24,15 @@ def create_cluster():
     return SmallCluster(FOUR_OFFICES, SCHEMA, ["item", "note"], SEED, token_tables=["item"])
 
 
-def create_client(latencies, key_count=KEY_COUNT, write_share=1.0):
+def create_client(latencies, key_count=KEY_COUNT, get_timeout_seconds=lambda: 1):
     """Returns a writer that appends each request's seconds, or None for a timeout, to latencies[writer_index]."""
 
     def request_token(cursor, writer_index):
         key, started_at = int(key_count * random.random() ** 2), time.monotonic()
         try:
-            cursor.execute(build_acquire_sql("item", key, 1))
+            cursor.execute(build_acquire_sql("item", key, get_timeout_seconds()))
             latencies.setdefault(writer_index, []).append(time.monotonic() - started_at)
-            if random.random() < write_share:
-                cursor.execute("UPDATE item SET value = %s WHERE id = %s", (str(started_at), key))
+            cursor.execute("UPDATE item SET value = %s WHERE id = %s", (str(started_at), key))
         except psycopg2.Error as error:
             if error.pgcode == "RS002":
                 latencies.setdefault(writer_index, []).append(None)
@@ -55,13 +54,23 @@ def format_share(values):
 @register_case
 def check_lagging_requester():
     """A depot cannot apply the head office's channel for 25 s, and keeps requesting the same rows as the other offices."""
-    with create_cluster() as cluster, cluster.open_connection(DEPOT_A) as connection:
+    return measure_other_offices(DEPOT_A, HEAD)
+
+
+@register_case
+def check_outgoing_backlog():
+    """The same while the head office cannot apply the depot's channel."""
+    return measure_other_offices(HEAD, DEPOT_A)
+
+
+def measure_other_offices(blocked_office, channel_office):
+    with create_cluster() as cluster, cluster.open_connection(blocked_office) as connection:
         warm_up(cluster)
         latencies = {}
         offices = [HEAD, HUB_A, HUB_B] * 3
         with run_writers(cluster, offices, create_client(latencies), 0.25):
             connection.cursor().execute("BEGIN; SELECT FROM note FOR UPDATE")
-            cluster.run_sql(HEAD, "UPDATE note SET value = 'head'")
+            cluster.run_sql(channel_office, "UPDATE note SET value = 'blocked'")
             time.sleep(10)
             latencies.clear()
             with run_writers(cluster, [DEPOT_A] * 3, create_client({}), 0.25):
@@ -93,12 +102,12 @@ def check_waiting_grant():
 
 @register_case
 def check_transfer_backlog():
-    """A depot applies 30 s of transfers of 10 rows, after one channel was blocked at it. One turn in 50 writes nothing."""
+    """A depot applies 30 s of transfers of 10 rows, after one channel was blocked at it. Many calls time out, so their tokens return unwritten."""
     with create_cluster() as cluster, cluster.open_connection(DEPOT_A) as connection:
         warm_up(cluster)
         connection.cursor().execute("BEGIN; SELECT FROM note FOR UPDATE")
         cluster.run_sql(HUB_B, "UPDATE note SET value = 'hub'")
-        return measure_backlog(cluster, lambda: connection.cursor().execute("ROLLBACK"), 0.98)
+        return measure_backlog(cluster, lambda: connection.cursor().execute("ROLLBACK"))
 
 
 @register_case
@@ -107,13 +116,13 @@ def check_offline_transfer_backlog():
     with create_cluster() as cluster:
         warm_up(cluster)
         cluster.run_command("cluster", "pause", DEPOT_A, "--process", "agent")
-        return measure_backlog(cluster, lambda: cluster.run_command("cluster", "resume", DEPOT_A, "--process", "agent"), 0.98)
+        return measure_backlog(cluster, lambda: cluster.run_command("cluster", "resume", DEPOT_A, "--process", "agent"))
 
 
-def measure_backlog(cluster, end_fault, write_share):
+def measure_backlog(cluster, end_fault):
     epoch_sql = "SELECT sum(_token_epoch) FROM item"
     first_epoch_sum = cluster.get_value(HEAD, epoch_sql)
-    with run_writers(cluster, [HEAD, HUB_A, HUB_B] * 3, create_client({}, 10, write_share), 0.02):
+    with run_writers(cluster, [HEAD, HUB_A, HUB_B] * 3, create_client({}, 10, lambda: round(random.uniform(0.01, 0.2), 3)), 0.02):
         time.sleep(30)
     time.sleep(2)
     transfer_count = cluster.get_value(HEAD, epoch_sql) - first_epoch_sum

@@ -115,6 +115,23 @@ class TokenHistoryIT {
   }
 
   @Test
+  void officeThatIsBehindDoesNotTakeAContendedToken() throws Exception {
+    String editCount = "SELECT edit_count FROM note WHERE id = 1";
+    try (Connection locker = cluster.connect("depot-1")) {
+      Sql.execute(locker, "BEGIN; SELECT FROM note WHERE id = 1 FOR UPDATE");
+      head.execute("UPDATE note SET edit_count = edit_count + 1 WHERE id = 1");
+      cluster.waitUntilValue("hub-1", editCount, cluster.queryLong("head", editCount));
+      hub.acquire("truck", formatKeys(9));
+      head.acquire("truck", formatKeys(9));
+      // An office that lacks only the transfers of the last second is not behind.
+      Thread.sleep(1100);
+      depot.assertFailure(createCall("truck", formatKeys(9), "2 s"), "RS002", "timed out");
+      hub.acquire("truck", formatKeys(9));
+    }
+    depot.acquire("truck", formatKeys(9));
+  }
+
+  @Test
   void suspensionDoesNotWaitForAnotherOfficesChanges() throws Exception {
     depot.acquire("truck", formatKeys(2));
     cluster.kill("depot-1", ProcessKind.BOTH);

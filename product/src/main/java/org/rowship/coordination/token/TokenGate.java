@@ -12,10 +12,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.codec.ParsedBlock;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.token.ManagerChannel;
 import org.rowship.core.token.TransferGate;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.CounterSet;
@@ -91,6 +93,10 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
     return ready.isEmpty()
         ? null
         : Segment.ofChanges(ready.get(0).id().origin(), Segment.collectCounters(ready), ready);
+  }
+
+  synchronized ManagerChannel getManagerChannel(Set<RowKey> keys, VersionVector applied) {
+    return gate.getManagerChannel(keys, applied);
   }
 
   synchronized VersionVector getAwaitedBases(VersionVector applied) {

@@ -1,7 +1,9 @@
 package org.rowship.coordination.token;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import org.rowship.core.token.TokenCodec;
 import org.rowship.core.token.TokenMessage;
 import org.rowship.core.token.TokenNode;
 import org.rowship.core.token.Transfer;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Signal;
@@ -66,14 +69,16 @@ final class TokenWorker {
 
   /** Runs a step after each notification of {@code signal}, until the thread is interrupted. */
   void run(Signal signal) throws SQLException, InterruptedException {
-    context
-        .router()
-        .subscribe(
-            TokenCodec.TOPIC,
-            (senderId, body) -> {
-              inbox.add(new Delivery(senderId, TokenCodec.decode(body)));
-              signal.notifyWaiter();
-            });
+    for (String topic : TokenCodec.TOPICS) {
+      context
+          .router()
+          .subscribe(
+              topic,
+              (senderId, body) -> {
+                inbox.add(new Delivery(senderId, TokenCodec.decode(body)));
+                signal.notifyWaiter();
+              });
+    }
     context
         .replication()
         .addApplyListener(
@@ -130,6 +135,7 @@ final class TokenWorker {
       keys.addAll(tableTokens);
       hasActiveKeys = !keys.isEmpty() || !holds.isEmpty();
       Set<Integer> revocableIds = maintenance.findRevocableIds();
+      VersionVector applied = context.replication().getAppliedVersionVector();
       Actions actions =
           node.runStep(
               new Observation(
@@ -143,6 +149,9 @@ final class TokenWorker {
                           unused -> store.readTokens(keys, maintenance.getRestorer())),
                   suspension.isSuspended(),
                   node.needsChangeCounter() ? readChangeCounter() : 0,
+                  context.gate().getManagerChannel(keys, applied),
+                  context.replication().getLoggedVersionVector(),
+                  applied,
                   RetiredHolders.getRetiredIds(context.replication().getTopology()),
                   revocableIds,
                   failures.getTransfers()));
@@ -157,8 +166,11 @@ final class TokenWorker {
   }
 
   private void sendMessages(int officeId, List<TokenMessage> messages) {
-    for (List<TokenMessage> part : Lists.partition(messages, MAX_MESSAGES_PER_BODY)) {
-      context.router().send(officeId, TokenCodec.TOPIC, TokenCodec.encode(part));
+    ListMultimap<String, TokenMessage> byTopic = Multimaps.index(messages, TokenCodec::getTopic);
+    for (String topic : TokenCodec.TOPICS) {
+      for (List<TokenMessage> part : Lists.partition(byTopic.get(topic), MAX_MESSAGES_PER_BODY)) {
+        context.router().send(officeId, topic, TokenCodec.encode(part));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package org.rowship.core.token;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -57,6 +58,20 @@ final class DeferredTransfers {
 
   boolean containsAll(VersionVector changes) {
     return transfersById.keySet().stream().filter(changes::contains).count() == changes.getCount();
+  }
+
+  /** Takes the number of the channel's applied changes. */
+  ManagerChannel getProgress(long appliedCount, Collection<RowKey> keys) {
+    Map<RowKey, ManagerChannel.EpochRange> epochsByKey = new HashMap<>();
+    for (RowKey key : keys) {
+      NavigableSet<Change> transfers = transfersByKey.get(key);
+      if (transfers != null) {
+        epochsByKey.put(
+            key,
+            new ManagerChannel.EpochRange(getEpoch(transfers.first()), getEpoch(transfers.last())));
+      }
+    }
+    return new ManagerChannel(appliedCount + transfersById.size(), epochsByKey);
   }
 
   void removeApplied(VersionVector applied) {

@@ -28,6 +28,9 @@ final class KeyState {
   /** Set in each step if a {@link Hold} keeps the token. */
   boolean isHeld;
 
+  /** The epoch of the last grant that was deferred here when the token became needed, or -1. */
+  long awaitedEpoch = -1;
+
   boolean isRequested;
   long repeatAtMillis;
   @Nullable WaitCause cause;
@@ -77,6 +80,17 @@ final class KeyState {
     return token != null && token.isProtected() && recall != null && recall.epoch() == epoch
         ? recall
         : null;
+  }
+
+  /**
+   * Returns whether a grant is still deferred that already was when the token became needed. A new
+   * grant would wait for it, and no other office could get the token meanwhile.
+   */
+  boolean awaitsDeferredGrant(ManagerChannel.@Nullable EpochRange deferredEpochs) {
+    if (awaitedEpoch < 0) {
+      awaitedEpoch = deferredEpochs == null ? 0 : deferredEpochs.max();
+    }
+    return deferredEpochs != null && deferredEpochs.min() <= awaitedEpoch;
   }
 
   /** Keeps the token for one more write. */

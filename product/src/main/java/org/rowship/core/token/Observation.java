@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.version.VersionVector;
 
 /**
  * What an office's database shows, read after the messages that a step handles were received.
@@ -24,6 +25,9 @@ public record Observation(
     Map<RowKey, Token> tokens,
     boolean isSuspended,
     long changeCounter,
+    ManagerChannel managerChannel,
+    VersionVector logged,
+    VersionVector applied,
     Set<Integer> retiredIds,
     Set<Integer> revocableIds,
     Set<Transfer> failedTransfers) {}

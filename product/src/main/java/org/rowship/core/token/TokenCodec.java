@@ -8,6 +8,7 @@ import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.token.TokenMessage.CancelRecall;
 import org.rowship.core.token.TokenMessage.CancelRequest;
+import org.rowship.core.token.TokenMessage.Progress;
 import org.rowship.core.token.TokenMessage.Recall;
 import org.rowship.core.token.TokenMessage.RecallStatus;
 import org.rowship.core.token.TokenMessage.Request;
@@ -19,6 +20,12 @@ import org.rowship.core.topology.Office;
 /** The wire format of a list of {@link TokenMessage}s. The routing topic carries its version. */
 public final class TokenCodec {
   public static final String TOPIC = "token1";
+
+  /** The topic of {@link Progress}. An office of format 4 does not subscribe to it. */
+  private static final String PROGRESS_TOPIC = "token-progress1";
+
+  /** In the order of sending. */
+  public static final List<String> TOPICS = List.of(PROGRESS_TOPIC, TOPIC);
 
   private static final int REQUEST = 0;
   private static final int CANCEL_REQUEST = 1;
@@ -32,7 +39,13 @@ public final class TokenCodec {
   /** Needs format 3 at the receiver. */
   private static final int REQUEST_WITH_ROW = 8;
 
+  private static final int PROGRESS = 9;
+
   private TokenCodec() {}
+
+  public static String getTopic(TokenMessage message) {
+    return message instanceof Progress ? PROGRESS_TOPIC : TOPIC;
+  }
 
   public static byte[] encode(List<TokenMessage> messages) {
     Encoder output = new Encoder();
@@ -58,6 +71,8 @@ public final class TokenCodec {
       if (request.rowAuthorId() != 0) {
         output.writeUnsigned(request.rowAuthorId());
       }
+    } else if (message instanceof Progress progress) {
+      output.writeUnsigned(PROGRESS).writeUnsigned(progress.changeCount());
     } else if (message instanceof CancelRequest cancel) {
       writeHeader(output, CANCEL_REQUEST, cancel.key());
     } else if (message instanceof Recall recall) {
@@ -84,7 +99,8 @@ public final class TokenCodec {
   }
 
   private static TokenMessage readMessage(Decoder input) {
-    return switch (input.readInt("a token message type", REQUEST_WITH_ROW)) {
+    return switch (input.readInt("a token message type", PROGRESS)) {
+      case PROGRESS -> new Progress(input.readUnsigned());
       case REQUEST -> new Request(readKey(input), input.readUnsigned(), readLease(input), 0);
       case REQUEST_WITH_ROW ->
           new Request(readKey(input), input.readUnsigned(), readLease(input), readOfficeId(input));

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.TokenMessage.CancelRecall;
 import org.rowship.core.token.TokenMessage.CancelRequest;
+import org.rowship.core.token.TokenMessage.Progress;
 import org.rowship.core.token.TokenMessage.Recall;
 import org.rowship.core.token.TokenMessage.RecallStatus;
 import org.rowship.core.token.TokenMessage.Request;
@@ -16,11 +17,14 @@ import org.rowship.core.token.WaitCause.Kind;
 
 /** An office's side of the protocol: it requests tokens for its applications and obeys recalls. */
 final class TokenHolder {
+  private static final int PROGRESS_INTERVAL_MILLIS = 100;
+
   private final int officeId;
   private final int managerId;
   private final Map<RowKey, KeyState> states = new LinkedHashMap<>();
   private final Map<Long, LocalRequest> requests = new HashMap<>();
   private final Map<Long, HoldRequest> holdRequests = new HashMap<>();
+  private long progressAtMillis = Long.MIN_VALUE;
 
   TokenHolder(int officeId, int managerId) {
     this.officeId = officeId;
@@ -76,7 +80,7 @@ final class TokenHolder {
     returnTableTokens(observation, actions);
     int neededCount = (int) states.values().stream().filter(state -> state.isNeeded).count();
     for (KeyState state : states.values()) {
-      updateRequest(state, neededCount, nowMillis, actions);
+      updateRequest(state, neededCount, observation, actions);
       obeyRecall(state, observation, actions);
     }
     states.values().removeIf(state -> isIdle(state, nowMillis));
@@ -157,7 +161,9 @@ final class TokenHolder {
         : new WaitCause(Kind.MANAGER_SILENT, managerId);
   }
 
-  private void updateRequest(KeyState state, int neededCount, long nowMillis, Actions actions) {
+  private void updateRequest(
+      KeyState state, int neededCount, Observation observation, Actions actions) {
+    long nowMillis = observation.nowMillis();
     // The deadlines shrink with the number of keys, as when a hold stalls.
     state.repeatAtMillis =
         Math.min(state.repeatAtMillis, nowMillis + Retries.getIntervalMillis(neededCount));
@@ -168,8 +174,15 @@ final class TokenHolder {
         actions.sendMessage(managerId, new CancelRequest(state.key));
       }
       state.isRequested = false;
+      state.awaitedEpoch = -1;
       state.cause = null;
+    } else if (!state.isRequested
+        && state.awaitsDeferredGrant(
+            observation.managerChannel().deferredEpochs().get(state.key))) {
+      state.cause = new WaitCause(Kind.IN_TRANSIT, managerId);
+      state.causeExpiresAtMillis = nowMillis + Retries.getLeaseMillis(states.size());
     } else if (state.token != null && (!state.isRequested || nowMillis >= state.repeatAtMillis)) {
+      sendProgress(observation, actions);
       actions.sendMessage(
           managerId,
           new Request(
@@ -184,6 +197,13 @@ final class TokenHolder {
       state.isRequested = true;
       state.repeatAtMillis = nowMillis + Retries.getIntervalMillis(neededCount);
       contactAuthor(state, actions);
+    }
+  }
+
+  private void sendProgress(Observation observation, Actions actions) {
+    if (officeId != managerId && observation.nowMillis() >= progressAtMillis) {
+      progressAtMillis = observation.nowMillis() + PROGRESS_INTERVAL_MILLIS;
+      actions.sendMessage(managerId, new Progress(observation.managerChannel().changeCount()));
     }
   }
 

@@ -12,22 +12,35 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.TokenMessage.CancelRecall;
 import org.rowship.core.token.TokenMessage.CancelRequest;
+import org.rowship.core.token.TokenMessage.Progress;
 import org.rowship.core.token.TokenMessage.Recall;
 import org.rowship.core.token.TokenMessage.RecallStatus;
 import org.rowship.core.token.TokenMessage.Request;
 import org.rowship.core.token.TokenMessage.RequestStatus;
 import org.rowship.core.token.WaitCause.Kind;
+import org.rowship.core.topology.Office;
 
 /**
  * The head office's queues: for each key, the requesting offices in order of arrival. It recalls a
  * token from its holder. A grant is a recall from the head office's own {@link TokenHolder} that
- * names the first requester. Requesters repeat their requests, so the queues need not be durable.
+ * names the first requester that {@link GrantAdmission} admits. Requesters repeat their requests,
+ * so the queues need not be durable.
  */
 final class TokenManager {
   private final int officeId;
   private final Map<RowKey, KeyQueue> queues = new LinkedHashMap<>();
+  private final GrantAdmission admission = new GrantAdmission();
 
   private static final class Waiter {
+    /** Null until the first step. */
+    GrantAdmission.@Nullable Barrier barrier;
+
+    /**
+     * The office whose backlog the barrier waits for, if any. Later waiters pass this one
+     * meanwhile.
+     */
+    int backlogOfficeId = Office.NONE;
+
     long epoch;
     int rowAuthorId;
     long expiresAtMillis;
@@ -36,6 +49,7 @@ final class TokenManager {
 
   private static final class KeyQueue {
     final Map<Integer, Waiter> waiters = new LinkedHashMap<>();
+    long epoch = -1;
     long headTurnEpoch = -1;
     @Nullable Recall recall;
     int recalledId;
@@ -76,6 +90,8 @@ final class TokenManager {
       waiter.rowAuthorId = request.rowAuthorId();
       waiter.expiresAtMillis = nowMillis + request.leaseMillis();
       waiter.awaitsStatus = isRepeated;
+    } else if (message instanceof Progress progress) {
+      admission.recordProgress(senderId, progress.changeCount());
     } else if (message instanceof CancelRequest cancel) {
       KeyQueue queue = queues.get(cancel.key());
       if (queue != null) {
@@ -101,6 +117,7 @@ final class TokenManager {
       queue.waiters.keySet().removeAll(observation.retiredIds());
       Token token = observation.tokens().get(entry.getKey());
       if (token != null) {
+        admitWaiters(entry.getKey(), queue, token, observation);
         removeServedWaiter(entry.getKey(), queue, token, actions);
         int keyCount = keyCounts.count(token.holderId());
         WaitCause cause = moveToken(entry.getKey(), queue, token, keyCount, observation, actions);
@@ -112,6 +129,32 @@ final class TokenManager {
         entries.remove();
       }
     }
+  }
+
+  /** The holder and the head office need no grant, so they pass their barriers. */
+  private void admitWaiters(RowKey key, KeyQueue queue, Token token, Observation observation) {
+    if (queue.epoch >= 0 && queue.epoch != token.epoch()) {
+      admission.recordTransfer(key, observation);
+    }
+    queue.epoch = token.epoch();
+    queue.waiters.forEach(
+        (waiterId, waiter) -> {
+          if (waiter.barrier == null) {
+            waiter.barrier = admission.createBarrier(key, waiterId, observation);
+          } else if (waiter.backlogOfficeId == Office.NONE) {
+            return;
+          }
+          if (waiterId == token.holderId() || waiterId == officeId) {
+            waiter.backlogOfficeId = Office.NONE;
+          } else if (admission.lacksTransfer(waiterId, waiter.barrier, observation.nowMillis())) {
+            waiter.backlogOfficeId = officeId;
+          } else {
+            waiter.backlogOfficeId =
+                admission.hasOutgoingBacklog(key, waiterId, waiter.barrier, observation)
+                    ? waiterId
+                    : Office.NONE;
+          }
+        });
   }
 
   /** The head office has its turn only as the first in the queue, since each token passes it. */
@@ -147,13 +190,17 @@ final class TokenManager {
       Actions actions) {
     int holderId = token.holderId();
     int missingRowAuthorId = findMissingRowAuthor(queue, token);
-    if (queue.waiters.isEmpty() || getFirstId(queue) == holderId || missingRowAuthorId != 0) {
+    int firstId = getFirstId(queue);
+    if (firstId == Office.NONE || firstId == holderId || missingRowAuthorId != 0) {
       if (queue.recall != null && queue.recall.epoch() == token.epoch()) {
         actions.sendMessage(queue.recalledId, new CancelRecall(key));
       }
       queue.recall = null;
       return new WaitCause(
-          Kind.IN_TRANSIT, missingRowAuthorId != 0 ? missingRowAuthorId : holderId);
+          Kind.IN_TRANSIT,
+          missingRowAuthorId != 0
+              ? missingRowAuthorId
+              : firstId == Office.NONE ? officeId : holderId);
     }
     if (observation.retiredIds().contains(holderId)) {
       // An old disk could show the retired holder of a token that was since taken back.
@@ -172,7 +219,7 @@ final class TokenManager {
         new Recall(
             key,
             token.epoch(),
-            isGrant ? getFirstId(queue) : officeId,
+            isGrant ? firstId : officeId,
             !isGrant || queue.headTurnEpoch == token.epoch(),
             Retries.getLeaseMillis(keyCount));
     long nowMillis = observation.nowMillis();
@@ -218,13 +265,25 @@ final class TokenManager {
     queue.waiters.forEach(
         (waiterId, waiter) -> {
           if (waiter.awaitsStatus) {
-            actions.sendMessage(waiterId, new RequestStatus(key, cause));
+            actions.sendMessage(
+                waiterId,
+                new RequestStatus(
+                    key,
+                    waiter.backlogOfficeId == Office.NONE
+                        ? cause
+                        : new WaitCause(Kind.IN_TRANSIT, waiter.backlogOfficeId)));
             waiter.awaitsStatus = false;
           }
         });
   }
 
+  /** Returns the first admitted waiter, or {@link Office#NONE}. */
   private static int getFirstId(KeyQueue queue) {
-    return queue.waiters.keySet().iterator().next();
+    for (Map.Entry<Integer, Waiter> entry : queue.waiters.entrySet()) {
+      if (entry.getValue().backlogOfficeId == Office.NONE) {
+        return entry.getKey();
+      }
+    }
+    return Office.NONE;
   }
 }

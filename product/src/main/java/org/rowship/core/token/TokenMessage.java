@@ -16,6 +16,9 @@ public sealed interface TokenMessage {
   record Request(RowKey key, long epoch, int leaseMillis, int rowAuthorId)
       implements TokenMessage {}
 
+  /** To the manager, before requests: the sender's {@link ManagerChannel#changeCount}. */
+  record Progress(long changeCount) implements TokenMessage {}
+
   record CancelRequest(RowKey key) implements TokenMessage {}
 
   /**

@@ -1,5 +1,6 @@
 package org.rowship.core.token;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 
@@ -99,6 +101,13 @@ public final class TransferGate {
     deferred.removeApplied(applied);
     return deferred.findReadyTransfers(
         transfer -> isCandidate.test(transfer.id()) && hasBase(transfer, applied));
+  }
+
+  /** The result has the deferred epochs of {@code keys}. */
+  public ManagerChannel getManagerChannel(Collection<RowKey> keys, VersionVector applied) {
+    DeferredTransfers deferred = getDeferred(managerId);
+    deferred.removeApplied(applied);
+    return deferred.getProgress(applied.filterOffice(managerId).getCount(), keys);
   }
 
   /** Returns the bases that any channel waits for. */

@@ -133,7 +133,7 @@ class TokenGateTest {
       log.clear();
       for (int counter = 1; counter <= keys.size(); counter++) {
         ChangeId id = new ChangeId((long) HEAD_ID << 48, counter);
-        Stamp stamp = new Stamp(id, 3 * counter, 0, 3, 2 * counter + 1);
+        Stamp stamp = new Stamp(id, 3L * counter, 0, 3, 2L * counter + 1);
         List<Change> changes =
             List.of(
                 new Change(

@@ -3,6 +3,7 @@ package org.rowship.core.token;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,10 @@ final class SimulatedOffice {
   final Map<Integer, VersionVector> firstVersionVector = new HashMap<>();
 
   final Map<RowKey, Long> lockedUntilMillis = new HashMap<>();
+
+  /** The offices whose changes are logged here, but not applied. */
+  final Set<Integer> blockedChannels = new HashSet<>();
+
   final List<Long> waitMillis = new ArrayList<>();
   SimulatedDisk disk = new SimulatedDisk();
   TokenNode node;
@@ -200,6 +205,9 @@ final class SimulatedOffice {
                 tokens,
                 isSuspended(),
                 disk.changeCounter,
+                gate.getManagerChannel(keys, disk.applied),
+                disk.logged,
+                disk.applied,
                 simulation.retiredIds,
                 simulation.retiredIds,
                 Set.of()));

@@ -223,6 +223,10 @@ final class TokenSimulation {
   /** A transfer is overdue at some ticks, so both waiting and deferring occur. */
   private void applyChannel(List<Change> channel, SimulatedOffice receiver) {
     int authorId = channel.get(0).id().getOfficeId();
+    if (receiver.blockedChannels.contains(authorId)) {
+      channel.forEach(receiver.disk::logChange);
+      return;
+    }
     receiver
         .gate
         .findReadyTransfers(authorId, id -> true, receiver.disk.applied)

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.WaitCause.Kind;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 
 /** What a caller is told while its token does not move. */
 class WaitCauseTest {
@@ -56,6 +57,9 @@ class WaitCauseTest {
                         Map.of(KEY, token),
                         false,
                         0,
+                        new ManagerChannel(0, Map.of()),
+                        VersionVector.EMPTY,
+                        VersionVector.EMPTY,
                         Set.of(),
                         Set.of(),
                         Set.of()));
