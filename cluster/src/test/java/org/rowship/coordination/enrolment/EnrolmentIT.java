@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -156,6 +157,8 @@ class EnrolmentIT {
             Instant.now().minus(Duration.ofDays(365)));
     new OfficeCredentials(original.privateKey(), aged, original.authorityCertificate())
         .write(getTlsDirectory("depot-1"));
+    Path keyFile = getTlsDirectory("depot-1").resolve(OfficeCredentials.KEY_FILE);
+    Map<String, Object> keyFileIdentity = Files.readAttributes(keyFile, "unix:ino,ctime");
     cluster.start("depot-1", ProcessKind.AGENT);
 
     waitUntilAsserted(
@@ -166,6 +169,7 @@ class EnrolmentIT {
                         .getNotAfter()
                         .toInstant())
                 .isAfter(Instant.now().plus(Duration.ofDays(700))));
+    assertThat(Files.readAttributes(keyFile, "unix:ino,ctime")).isEqualTo(keyFileIdentity);
     restartAgent("hub-1");
     cluster.execute("depot-1", "INSERT INTO item VALUES (2)");
     cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 2", 1);

@@ -83,8 +83,8 @@ final class CertificateRenewer {
             .certificate()
             .getPublicKey()
             .equals(renewed.getPublicKey())) {
-      new OfficeCredentials(current.privateKey(), renewed, current.authorityCertificate())
-          .write(tlsDirectory);
+      // The key's file identifies this directory, so replacing it would look like a copy.
+      OfficeCredentials.writeCertificate(tlsDirectory, renewed);
       LOG.info("Renewed this office's certificate until {}", expiresAt);
     }
   }

@@ -36,6 +36,11 @@ public record OfficeCredentials(
   public void write(Path tlsDirectory) throws IOException {
     PrivateFiles.writeBytes(tlsDirectory.resolve(KEY_FILE), privateKey.getEncoded());
     Certificates.writeCertificate(tlsDirectory.resolve(AUTHORITY_FILE), authorityCertificate);
+    writeCertificate(tlsDirectory, certificate);
+  }
+
+  public static void writeCertificate(Path tlsDirectory, X509Certificate certificate)
+      throws IOException {
     Certificates.writeCertificate(tlsDirectory.resolve(CERTIFICATE_FILE), certificate);
   }
 
