@@ -33,11 +33,12 @@ public final class SlowPath {
     void merge(RowKey key, RowHeads heads, Predicate<ChangeId> isKnown);
   }
 
-  /** Reads the stored losers that a merge can affect, without their values. */
+  private record Conflicts(List<Change> missingBases, List<Loser> losers) {}
+
+  /** Reads the missing bases and the losers, without their values, that a merge can affect. */
   @FunctionalInterface
-  private interface LoserReader {
-    List<Loser> readLosers(ConflictStore store, List<Change> keys, List<Change> missingBases)
-        throws SQLException;
+  private interface ConflictReader {
+    Conflicts readConflicts(ConflictStore store, List<Change> keys) throws SQLException;
   }
 
   /**
@@ -56,14 +57,15 @@ public final class SlowPath {
             mergeRows(
                 transaction,
                 group,
-                (store, keys, missingBases) -> store.readHeadStamps(keys),
+                (store, keys) ->
+                    new Conflicts(store.readMissingBases(keys), store.readHeadStamps(keys)),
                 merger));
   }
 
   /**
    * Applies the changes that {@code newChanges} returns for each key of {@code changes}. A new
-   * change never promotes a loser, so the cost is independent of the number of conflicts of its
-   * row.
+   * change never promotes a loser, so the cost is independent of the number of conflicts and
+   * missing bases of its row.
    */
   static void applyChanges(
       ApplyTransaction transaction, List<Change> changes, Function<RowKey, List<Change>> newChanges)
@@ -73,11 +75,12 @@ public final class SlowPath {
     mergeRows(
         transaction,
         changes,
-        (store, keys, missingBases) -> {
+        (store, keys) -> {
           List<Change> lockedChanges =
               keys.stream().flatMap(key -> newChanges.apply(key.key()).stream()).toList();
           committed.add(findCommittedHere(transaction, lockedChanges));
-          return store.readAffectedStamps(lockedChanges, missingBases);
+          List<Change> bases = store.readAffectedBases(keys, lockedChanges);
+          return new Conflicts(bases, store.readAffectedStamps(lockedChanges, bases));
         },
         (key, heads, isKnown) -> {
           for (Change change : newChanges.apply(key)) {
@@ -118,14 +121,14 @@ public final class SlowPath {
   }
 
   private static void mergeRows(
-      ApplyTransaction transaction, List<Change> changes, LoserReader losers, Merger merger)
+      ApplyTransaction transaction, List<Change> changes, ConflictReader reader, Merger merger)
       throws SQLException {
     for (List<Change> tableChanges : Change.groupByTable(changes)) {
       SchemaVersion schemaVersion =
           transaction.getCatalog().getTable(tableChanges.get(0).key().tableId()).schemaVersion();
       new WinnerReader(transaction.getConnection(), schemaVersion)
           .forEachLockedGroup(
-              tableChanges, group -> mergeGroup(transaction, schemaVersion, group, losers, merger));
+              tableChanges, group -> mergeGroup(transaction, schemaVersion, group, reader, merger));
     }
   }
 
@@ -133,16 +136,18 @@ public final class SlowPath {
       ApplyTransaction transaction,
       SchemaVersion schemaVersion,
       WinnerReader.Group group,
-      LoserReader losers,
+      ConflictReader reader,
       Merger merger)
       throws SQLException {
     List<Change> changes = group.keys();
     Map<RowKey, StoredRow> rows = StoredRow.indexWinners(group);
-    ConflictStore conflicts = new ConflictStore(transaction.getConnection());
-    List<Change> missingBases = conflicts.readMissingBases(changes);
-    missingBases.forEach(base -> requireNonNull(rows.get(base.key())).missingBases.add(base));
-    losers
-        .readLosers(conflicts, changes, missingBases)
+    Conflicts stored =
+        reader.readConflicts(new ConflictStore(transaction.getConnection()), changes);
+    stored
+        .missingBases()
+        .forEach(base -> requireNonNull(rows.get(base.key())).missingBases.add(base));
+    stored
+        .losers()
         .forEach(loser -> requireNonNull(rows.get(loser.change().key())).losers.add(loser));
     Predicate<ChangeId> isKnown = transaction.getKnownChanges();
     MergeWriter writer = new MergeWriter(transaction);

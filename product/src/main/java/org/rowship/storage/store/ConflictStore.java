@@ -1,20 +1,23 @@
 package org.rowship.storage.store;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
@@ -72,44 +75,63 @@ public final class ConflictStore {
    * an empty array as its values.
    */
   public List<Loser> readHeadStamps(List<Change> changes) throws SQLException {
-    return readByKey(STAMP_RECORD, changes, "t.is_head");
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    return readLosers(STAMP_RECORD, relation.toLookupSql(entryTable, "t.is_head"), relation);
   }
 
   /**
    * Like {@link #readHeadStamps}, for only the losers that {@code newChanges} can affect: their
-   * bases, and the unreported losers of each row of which one of the {@code missingBases} arrives.
+   * bases, and the unreported losers that no base keeps unreported once they have arrived.
+   *
+   * @param missingBases the result of {@link #readAffectedBases}
    */
   public List<Loser> readAffectedStamps(List<Change> newChanges, List<Change> missingBases)
       throws SQLException {
-    List<Change> named = new ArrayList<>(newChanges);
-    Set<ChangeId> newIds = new HashSet<>();
-    for (Change change : newChanges) {
-      newIds.add(change.id());
+    Set<ChangeId> newIds = newChanges.stream().map(Change::id).collect(Collectors.toSet());
+    Map<RowKey, Change> arrivedByKey = new HashMap<>();
+    Map<RowKey, Long> missingVersions = new HashMap<>();
+
+    for (Change base : missingBases) {
+      if (newIds.contains(base.id())) {
+        arrivedByKey.put(base.key(), base);
+      } else {
+        missingVersions.merge(base.key(), base.stamp().version(), Math::max);
+      }
+    }
+    List<Loser> affected = new ArrayList<>(readById(STAMP_RECORD, addBaseIds(newChanges)));
+    if (!arrivedByKey.isEmpty()) {
+      ChangeRelation relation =
+          new ChangeRelation(List.copyOf(arrivedByKey.values()))
+              .withRowKey()
+              .withNumber(
+                  "version", WireType.INT8, base -> missingVersions.getOrDefault(base.key(), 0L));
+      affected.addAll(
+          readLosers(
+              STAMP_RECORD,
+              relation.toLookupSql(entryTable, "NOT t.is_reported AND t.version >= u.version"),
+              relation));
+    }
+    Map<Long, Loser> losers = new HashMap<>();
+    affected.forEach(loser -> losers.put(computeConflictId(loser.change()), loser));
+    return List.copyOf(losers.values());
+  }
+
+  /** Returns a change for each distinct row version that {@code changes} make or replace. */
+  private static List<Change> addBaseIds(List<Change> changes) {
+    Set<Change> named = new LinkedHashSet<>();
+    for (Change change : changes) {
+      named.add(createMissingBase(change.key(), change.schemaVersionId(), change.id(), 0));
       named.add(createMissingBase(change.key(), change.schemaVersionId(), change.base(), 0));
     }
-    List<Change> arrived =
-        missingBases.stream().filter(base -> newIds.contains(base.id())).toList();
-    Map<Long, Loser> losers = new HashMap<>();
-    for (Loser loser :
-        Iterables.concat(
-            readById(STAMP_RECORD, named), readByKey(STAMP_RECORD, arrived, "NOT t.is_reported"))) {
-      losers.put(computeConflictId(loser.change()), loser);
-    }
-    return List.copyOf(losers.values());
+    return List.copyOf(named);
   }
 
   /** Returns the heads with the key and the ID of one of {@code changes}, with their values. */
   public List<Loser> findHeads(List<Change> changes) throws SQLException {
     return readById(StoredChanges.ENTRY_RECORD, changes);
-  }
-
-  private List<Loser> readByKey(String record, List<Change> changes, String condition)
-      throws SQLException {
-    if (changes.isEmpty()) {
-      return List.of();
-    }
-    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
-    return readLosers(record, relation.toLookupSql(entryTable, condition), relation);
   }
 
   private List<Loser> readById(String record, List<Change> changes) throws SQLException {
@@ -136,10 +158,36 @@ public final class ConflictStore {
 
   public List<Change> readMissingBases(List<Change> changes) throws SQLException {
     ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    return readBases(changes, relation.toLookupSql(missingBaseTable, "true"), relation);
+  }
+
+  /**
+   * Returns the missing bases that decide the merge of {@code newChanges} into the rows of {@code
+   * keys}: those that they name, and for each row the other one with the highest version.
+   */
+  public List<Change> readAffectedBases(List<Change> keys, List<Change> newChanges)
+      throws SQLException {
+    List<Change> named = addBaseIds(newChanges);
+    ChangeRelation ids = new ChangeRelation(named).withRowKey().withId();
+    List<Change> bases =
+        new ArrayList<>(
+            readBases(named, ids.toLookupSql(missingBaseTable, "true" + ID_MATCH), ids));
+
+    Multiset<RowKey> namedCounts = HashMultiset.create(Lists.transform(bases, Change::key));
+    ChangeRelation rows =
+        new ChangeRelation(keys)
+            .withRowKey()
+            .withNumber("named_count", WireType.INT4, key -> namedCounts.count(key.key()));
+    String highest = "t.version > 0 ORDER BY t.version DESC LIMIT u.named_count + 1";
+    bases.addAll(readBases(keys, rows.toLookupSql(missingBaseTable, highest), rows));
+    return bases.stream().distinct().toList();
+  }
+
+  private List<Change> readBases(List<Change> changes, String fromClause, ChangeRelation relation)
+      throws SQLException {
     return Sql.query(
         connection,
-        "SELECT u.n, t.origin, t.counter, t.version FROM "
-            + relation.toLookupSql(missingBaseTable, "true"),
+        "SELECT u.n, t.origin, t.counter, t.version FROM " + fromClause,
         row -> {
           Change change = changes.get(row.getInt(1));
           return createMissingBase(
