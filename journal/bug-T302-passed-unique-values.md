@@ -1,4 +1,4 @@
-# T302: backlogs that pass unique values between offices are slow (open)
+# T302: backlogs that pass unique values between offices were slow
 
 **Found by** the tester of the core. Four offices in turn released a unique value and took it for a new row, while a fifth was offline.
 No edits were concurrent, and no row was wrong or lost.
@@ -14,9 +14,10 @@ No edits were concurrent, and no row was wrong or lost.
 with itself, apply bisects it, and the channels wait for each other. `CatchUpCosts` assumes 20 µs for a change instead of about 270, so no snapshot
 replaces the replay.
 
-**No fix was tried.** Not joining segments whose dependencies differ would slow every backlog of several origins.
+**Fix.** After a collision, the scheduler takes the channels' segments [in causal order](interleaved-backlogs.md), and puts those that need each other
+in one transaction. That entry has the measurements, and what still limits a backlog of millions of changes.
 
-**Case.** `passed_unique_values`.
+**Tests.** `CausalBatcherTest` counts the waits of 4 and 40 channels. `InterleavedBacklogIT` checks the rows.
 
 **Probably the same cause.** In two recorded histories with restores of the head office and about 12,000 transactions, convergence took about 100 and 123 s.
 In another, writers waited 5 to 13 s without a local fault, apparently for a batch that was being split. Neither was isolated.

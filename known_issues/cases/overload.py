@@ -6,47 +6,12 @@ import statistics
 import sys
 import time
 
-from harness import ITEM_SCHEMA, CheckFailed, assert_exercised, assert_true, build_random_text_sql, format_line, register_case, run_cases, wait_until
-from overload_support import THREE_LEVELS, TWO_OFFICES, Clients, Network
+from harness import CheckFailed, assert_exercised, assert_true, build_random_text_sql, format_line, register_case, run_cases, wait_until
+from overload_support import TWO_OFFICES, Clients, Network
 
 SCALE = float(os.environ.get("OVERLOAD_SCALE", "1"))
 # PostgreSQL's defaults. A local cluster has higher values.
 STOCK_SETTINGS = {"max_connections": 100, "max_prepared_transactions": 0}
-
-
-def run_busy_rows(writers):
-    """The writers take turns to update all rows of stock, each after it has the last update. So nothing conflicts."""
-    turn_count, row_count = int(600 * SCALE), 500
-    schema = ITEM_SCHEMA + "CREATE TABLE stock (id int PRIMARY KEY, quantity bigint);"
-    with Network(THREE_LEVELS, schema, ["item", "stock"], f"INSERT INTO stock SELECT generate_series(1, {row_count}), 0") as cluster:
-        cluster.cut_link("depot-1")
-        with cluster.open_connection("head") as head, cluster.open_connection("hub-1") as hub:
-            cursors = {"head": head.cursor(), "hub-1": hub.cursor()}
-            for turn in range(turn_count):
-                cursor = cursors[writers[turn % len(writers)]]
-                while cursor.execute("SELECT quantity FROM stock WHERE id = 1") or cursor.fetchone()[0] != turn:
-                    time.sleep(0.002)
-                cursor.execute("UPDATE stock SET quantity = quantity + 1")
-                cursors["head"].execute("INSERT INTO item (value) SELECT md5(random()::text) FROM generate_series(1, 1000)")
-        start_cpu_seconds = sum(cluster.get_office_cpu_seconds("depot-1"))
-        cluster.heal_link("depot-1")
-        seconds = cluster.measure_convergence()
-        cluster.assert_rows("SELECT DISTINCT quantity FROM stock", [(turn_count,)])
-        cluster.assert_no_conflicts()
-        return (f"{turn_count * (row_count + 1000)} changes took {seconds:.0f} s, and "
-                f"{sum(cluster.get_office_cpu_seconds('depot-1')) - start_cpu_seconds:.0f} s of the depot's CPU")
-
-
-@register_case
-def check_shared_busy_rows():
-    """A depot replays 900,000 changes within 2 minutes, although two offices have edited 500 rows in turns."""
-    return run_busy_rows(["head", "hub-1"])
-
-
-@register_case
-def check_shared_busy_rows_control():
-    """It does if one office has made the same edits."""
-    return run_busy_rows(["hub-1"])
 
 
 def run_partitioned_catch_up(partition_count):

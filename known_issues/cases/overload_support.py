@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import re
 import threading
 import time
@@ -13,7 +12,6 @@ import psycopg2
 from harness import CheckFailed, Cluster, assert_true, format_line
 
 TWO_OFFICES = {"head": None, "hub-1": "head"}
-THREE_LEVELS = {"head": None, "hub-1": "head", "depot-1": "hub-1"}
 CONVERGENCE_SECONDS = 120
 
 
@@ -57,19 +55,6 @@ class Network(Cluster):
     def read_server_log(self, office):
         return "".join(path.read_text(errors="replace")
                        for path in (self.directory / "_cluster" / "logs").glob(f"{office}-*.log") if "agent" not in path.name)
-
-    def get_office_cpu_seconds(self, office):
-        """Returns the CPU time of the agent, and that of the server with its running and ended backends."""
-        def read_fields(process_id):
-            return Path("/proc", str(process_id), "stat").read_text().rsplit(")")[-1].split()
-
-        server_id = int((self.get_data_directory(office) / "postmaster.pid").read_text().split()[0])
-        server_ticks = sum(map(int, read_fields(server_id)[11:15]))
-        for child_id in Path(f"/proc/{server_id}/task/{server_id}/children").read_text().split():
-            with contextlib.suppress(OSError):
-                server_ticks += sum(map(int, read_fields(child_id)[11:13]))
-        agent_ticks = sum(map(int, read_fields(self.get_agent_process_id(office))[11:13]))
-        return agent_ticks / os.sysconf("SC_CLK_TCK"), server_ticks / os.sysconf("SC_CLK_TCK")
 
     def measure_convergence(self, timeout_seconds=CONVERGENCE_SECONDS):
         """Returns the seconds that `wait` took, after it has compared all copies."""

@@ -60,6 +60,10 @@ public final class DependencyVectorWaits {
     getBlockingChannel = operator;
   }
 
+  public int getBlockingChannel(int channel) {
+    return getBlockingChannel.applyAsInt(channel);
+  }
+
   /** Returns the decision for a batch of {@code channel} alone. */
   public Decision decideWait(
       int channel, DependencyVector dependencyVector, VersionVector applied, long nowNanos) {

@@ -3,7 +3,7 @@ package org.rowship.platform.database;
 import java.sql.SQLException;
 
 /** The apply transaction lost a race, and will succeed when it runs again. */
-public final class RetryException extends SQLException {
+public class RetryException extends SQLException {
 
   private static final long serialVersionUID = 1L;
 

@@ -111,6 +111,8 @@ public final class Applier {
     scheduler = new ApplyScheduler(MAX_BACKLOG_BATCH_COUNT, this::findWaitCause, System.nanoTime());
     baseGate = new BaseGate(origin, catalogs::get, log.getStore());
     gates.add(baseGate);
+    scheduler.setDependencyReader(
+        new DependencyReader(log.getStore(), constraints::getBlockingChannel));
     LockMonitor lockMonitor = new LockMonitor();
     ApplyWorker.Context context =
         new ApplyWorker.Context(origin, catalogs, topology, applied, constraints, lockMonitor);

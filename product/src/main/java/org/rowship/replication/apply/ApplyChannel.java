@@ -51,6 +51,7 @@ final class ApplyChannel {
 
   private int failureCount;
   private long retryAtNanos;
+  private boolean awaitsDependencies;
   private boolean isLookaheadNext;
   private long lookaheadAtNanos;
   private @Nullable LockEscalation escalation;
@@ -76,6 +77,11 @@ final class ApplyChannel {
     return runningBatchCount > 0;
   }
 
+  /** Returns whether batches have taken all its entries, and none of them has failed. */
+  boolean isCurrent() {
+    return failureCount == 0 && cursor.isAtEnd();
+  }
+
   int getFailureCount() {
     return failureCount;
   }
@@ -86,6 +92,15 @@ final class ApplyChannel {
    */
   boolean isLookaheadNext() {
     return isLookaheadNext;
+  }
+
+  /** Returns whether its last batch had no other channel, and waits for its dependency vector. */
+  boolean awaitsDependencies() {
+    return awaitsDependencies;
+  }
+
+  boolean isFirstRetryDue(long nowNanos) {
+    return failureCount == 1 && !awaitsDependencies && nowNanos - retryAtNanos >= 0;
   }
 
   LockPolicy getLockPolicy(LogEntry next, long nowNanos) {
@@ -128,6 +143,41 @@ final class ApplyChannel {
     if (isRewinding || (failureCount > 0 && (isRunning() || nowNanos - retryAtNanos < 0))) {
       return null;
     }
+    return findEntry(applied, nowNanos);
+  }
+
+  /**
+   * Like {@link #peekEntry}, for a batch with other channels. A failed channel has no such entry,
+   * unless that batch ends its wait because it {@code followsDependencyVectors}.
+   */
+  @Nullable LogEntry peekSharedEntry(
+      VersionVector applied, boolean followsDependencyVectors, long nowNanos) throws SQLException {
+    if (isRewinding
+        || (failureCount > 0
+            && (isRunning() || !awaitsDependencies || !followsDependencyVectors))) {
+      return null;
+    }
+    LogEntry entry = findEntry(applied, nowNanos);
+    return entry == null
+            || readyEntry != null
+            || (failureCount > 0 && ScheduledBatch.isStreamed(entry.segment()))
+        ? null
+        : entry;
+  }
+
+  /** Returns the entry after one that was taken for the same batch, if it may start. */
+  @Nullable LogEntry peekFollowingEntry(VersionVector applied) throws SQLException {
+    LogEntry entry = partialEntries.peekEntry(cursor, applied, false);
+    return entry == null || gate.findWaitCause(entry.segment(), applied) != null ? null : entry;
+  }
+
+  /** Consumes the entry that {@link #peekSharedEntry} or {@link #peekFollowingEntry} returned. */
+  void takeEntry(boolean startsBatch) {
+    runningBatchCount += startsBatch ? 1 : 0;
+    cursor.advance();
+  }
+
+  private @Nullable LogEntry findEntry(VersionVector applied, long nowNanos) throws SQLException {
     readyEntry =
         isRunning() ? null : partialEntries.findReadyEntry(committedPosition, applied, nowNanos);
     if (readyEntry != null) {
@@ -189,6 +239,12 @@ final class ApplyChannel {
   void recordFailure(ScheduledBatch batch, ApplyFailure failure, long nowNanos) {
     LockPolicy policy = batch.getLockPolicy();
     if (!isRewinding) {
+      boolean isShared = batch.getChannelEnds().size() > 1;
+      if (isShared) {
+        // The cause can be in another channel.
+        clearFailures();
+      }
+      awaitsDependencies = failure.isDependencyWait() && !isShared;
       isRewinding = true;
       failureCount++;
       long delayNanos = TimeUnit.MILLISECONDS.toNanos(1L << Math.min(failureCount, 10));
@@ -226,11 +282,9 @@ final class ApplyChannel {
   }
 
   private long getRewriteDelayNanos(ScheduledBatch batch) {
-    long imageBytes =
-        batch.getEntries().stream().mapToLong(entry -> entry.segment().imageBytes()).sum();
     return Math.min(
         MAX_REWRITE_DELAY.toNanos(),
-        (imageBytes * REWRITE_NANOS_PER_BYTE) << Math.min(failureCount, 8));
+        (batch.getImageBytes() * REWRITE_NANOS_PER_BYTE) << Math.min(failureCount, 8));
   }
 
   private boolean isGateWaitAbove(Duration duration, long nowNanos) {
@@ -253,6 +307,7 @@ final class ApplyChannel {
 
   private void clearFailures() {
     failureCount = 0;
+    awaitsDependencies = false;
     isLookaheadNext = false;
     escalation = null;
     failureWait = null;

@@ -1,6 +1,7 @@
 package org.rowship.replication.apply;
 
 import org.rowship.platform.database.SqlStates;
+import org.rowship.replication.constraint.DependencyWaitException;
 
 /** Why an apply transaction rolled back. */
 public record ApplyFailure(Kind kind, Exception cause) {
@@ -25,6 +26,10 @@ public record ApplyFailure(Kind kind, Exception cause) {
   boolean needsMigration() {
     return SqlStates.hasState(cause, SqlStates.UNDEFINED_OBJECT)
         && SqlStates.getServerError(cause) == null;
+  }
+
+  boolean isDependencyWait() {
+    return cause instanceof DependencyWaitException;
   }
 
   /** Returns whether a row violates a {@code NOT NULL} or {@code CHECK} constraint. */

@@ -32,6 +32,11 @@ public interface ApplyJob {
     return false;
   }
 
+  /** See {@link ScheduledBatch.Ordering}. */
+  default boolean hasCycle() {
+    return false;
+  }
+
   /** Waits for each earlier job that {@link #apply} could wait for. */
   default void awaitPredecessors() throws SQLException, InterruptedException {}
 

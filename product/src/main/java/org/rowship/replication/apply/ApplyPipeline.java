@@ -2,6 +2,7 @@ package org.rowship.replication.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ import org.rowship.storage.store.CommitLock;
 final class ApplyPipeline {
   /** A renumbering evicts each of its rows in turn, while the transaction keeps their locks. */
   private static final int MAX_NET_EFFECT_CHANGE_COUNT = 1000;
+
+  /** A collision makes several attempts at its whole part. */
+  private static final int CYCLE_PART_CHANGE_COUNT = 2000;
 
   private ApplyPipeline() {}
 
@@ -135,21 +139,29 @@ final class ApplyPipeline {
   private static void applyBisecting(
       ApplyTransaction transaction, List<Change> changes, boolean areObserved) throws SQLException {
     transaction.beginSequence(changes);
-    transaction
-        .getChecks()
-        .applyBisecting(
-            changes,
-            Change::key,
-            part -> {
-              if (areObserved) {
-                writeInOrder(transaction, part);
-              } else {
-                transaction.setSequencePosition(part.get(0));
-                writeEdits(
-                    transaction, RowEdit.groupByRow(part), new ObservedWriter(transaction, part));
-              }
-            },
-            areObserved ? null : part -> writeInOrder(transaction, part));
+    TransactionChecks checks = transaction.getChecks();
+    TransactionChecks.Step<Change> orderedStep = part -> writeInOrder(transaction, part);
+    if (areObserved) {
+      checks.applyBisecting(changes, Change::key, orderedStep);
+      return;
+    }
+    TransactionChecks.Step<Change> netStep =
+        part -> {
+          transaction.setSequencePosition(part.get(0));
+          writeEdits(transaction, RowEdit.groupByRow(part), new ObservedWriter(transaction, part));
+        };
+    List<List<Change>> parts = List.of(changes);
+
+    if (transaction.hasCycle() && changes.size() > 2 * CYCLE_PART_CHANGE_COUNT) {
+      // Such a batch collides at its end, where some channels lack their next entries. The net
+      // effect of its first half also spans the collisions at the end of the previous batch.
+      int middle = changes.size() / 2;
+      int startIndex = checks.tryApply(changes.subList(0, middle), netStep) ? middle : 0;
+      parts = Lists.partition(changes.subList(startIndex, changes.size()), CYCLE_PART_CHANGE_COUNT);
+    }
+    for (List<Change> part : parts) {
+      checks.applyBisecting(part, Change::key, netStep, orderedStep);
+    }
   }
 
   /**

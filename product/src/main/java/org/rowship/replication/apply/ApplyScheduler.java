@@ -55,6 +55,14 @@ public final class ApplyScheduler {
 
   private static final int LOOKAHEAD_IMAGE_BYTES = 8 << 20;
 
+  /**
+   * The limits of a batch whose entries need each other. Those that run have up to 2.5 times as
+   * much.
+   */
+  private static final int CYCLE_ROW_COUNT = 32_000;
+
+  private static final int CYCLE_IMAGE_BYTES = 4 << 20;
+
   private static final int STALLED_FAILURE_COUNT = 3;
 
   /** The log's commits already space the live batches, so this only bounds their rate. */
@@ -76,6 +84,8 @@ public final class ApplyScheduler {
   private final Set<ApplyChannel> roundRobin = new LinkedHashSet<>();
 
   private final List<ScheduledBatch> running = new ArrayList<>();
+  private final InterleavingState interleaving;
+  private @Nullable DependencyReader dependencyReader;
   private int batchRowCount = BATCH_ROW_COUNT;
   private int throttledBatchCount;
   private long longBacklogBatchCount;
@@ -84,7 +94,13 @@ public final class ApplyScheduler {
     this.maxBacklogBatchCount = maxBacklogBatchCount;
     throttledBatchCount = maxBacklogBatchCount;
     this.gate = gate;
+    interleaving = new InterleavingState(nowNanos);
     rateLimiter = new RateLimiter(this::isCatchingUp, nowNanos);
+  }
+
+  /** Without a reader, each backlog is applied regardless of the others. */
+  public void setDependencyReader(DependencyReader reader) {
+    dependencyReader = reader;
   }
 
   /** Smaller batches share fewer keys, and a shared key ends {@link ObservedWriter#writeAhead}. */
@@ -119,6 +135,7 @@ public final class ApplyScheduler {
    */
   public void scheduleBatches(
       VersionVector applied, long nowNanos, Consumer<ScheduledBatch> starter) throws SQLException {
+    interleaving.removeEndedChannels(id -> requireNonNull(channels.get(id)).isCurrent(), nowNanos);
     if (getLiveDelayNanos(nowNanos) <= 0) {
       for (ScheduledBatch batch : createLiveBatches(applied, nowNanos)) {
         running.add(batch);
@@ -139,12 +156,19 @@ public final class ApplyScheduler {
   /** Records that {@code batch} has committed, or else rolled back with {@code failure}. */
   public void recordResult(ScheduledBatch batch, @Nullable ApplyFailure failure, long nowNanos) {
     running.remove(batch);
+    if (batch.isOrdered()) {
+      interleaving.recordResult(batch, failure == null);
+    }
     for (Map.Entry<Integer, ChannelPosition> end : batch.getChannelEnds().entrySet()) {
       ApplyChannel channel = requireNonNull(channels.get(end.getKey()));
       if (failure == null) {
         channel.recordCommit(end.getValue());
       } else {
+        boolean wasWaiting = channel.awaitsDependencies();
         channel.recordFailure(batch, failure, nowNanos);
+        if (channel.awaitsDependencies() && !wasWaiting) {
+          interleaving.recordWait(channel.getId(), nowNanos);
+        }
       }
     }
   }
@@ -259,8 +283,21 @@ public final class ApplyScheduler {
     boolean isThrottled =
         countRunning(batch -> !batch.isLive() && !batch.getLockPolicy().isQueued())
             >= throttledBatchCount;
+    CausalBatcher batcher = createBatcher(applied, nowNanos);
+
     for (ApplyChannel channel : candidates) {
       boolean isLongBacklog = isLongBacklog(channel);
+      if (batcher != null
+          && !(isThrottled && isLongBacklog)
+          && needsOrderedBatch(channel)
+          && batcher.hasCandidate(channel)) {
+        LogEntry first = batcher.findFirstEntry(channel);
+        if (first != null && !waitsForOrderedBatch(first, isThrottled)) {
+          return createOrderedBatch(batcher, channel, applied, nowNanos);
+        } else if (first != null || batcher.isBlockedBriefly()) {
+          continue;
+        }
+      }
       LogEntry next = isThrottled && isLongBacklog ? null : channel.peekEntry(applied, nowNanos);
       if (next == null
           || !needsOwnBatch(channel, next)
@@ -270,9 +307,7 @@ public final class ApplyScheduler {
         continue;
       }
       LockPolicy policy = channel.getLockPolicy(next, nowNanos);
-      // One connection stays free of long lock waits, for the channels that need no locked row.
-      if (policy.isQueued()
-          && countRunning(batch -> batch.getLockPolicy().isQueued()) >= maxBacklogBatchCount - 1) {
+      if (policy.isQueued() && waitsForQueuedConnection()) {
         continue;
       }
       // Many channels can collide until one backlog is applied. Their retries must not starve it.
@@ -289,12 +324,78 @@ public final class ApplyScheduler {
               ? channel.takeEntries(applied, LOOKAHEAD_ROW_COUNT, LOOKAHEAD_IMAGE_BYTES)
               : channel.takeEntries(
                   applied, Math.max(1, batchRowCount >> shift), BATCH_IMAGE_BYTES);
-      longBacklogBatchCount += isLongBacklog ? 1 : 0;
-      roundRobin.remove(channel);
-      roundRobin.add(channel);
+      recordTurn(channel, isLongBacklog);
       return new ScheduledBatch(entries, false, isLookahead, policy);
     }
     return null;
+  }
+
+  private void recordTurn(ApplyChannel channel, boolean isLongBacklog) {
+    longBacklogBatchCount += isLongBacklog ? 1 : 0;
+    roundRobin.remove(channel);
+    roundRobin.add(channel);
+  }
+
+  /** Returns null if there is no order to keep, as for a single backlog without collisions. */
+  private @Nullable CausalBatcher createBatcher(VersionVector applied, long nowNanos) {
+    boolean followsVectors = interleaving.followsDependencyVectors(nowNanos);
+    long backlogCount = channels.values().stream().filter(this::needsOrderedBatch).count();
+    return dependencyReader == null || backlogCount < (followsVectors ? 1 : 2)
+        ? null
+        : new CausalBatcher(channels, running, dependencyReader, followsVectors, applied, nowNanos);
+  }
+
+  private ScheduledBatch createOrderedBatch(
+      CausalBatcher batcher, ApplyChannel target, VersionVector applied, long nowNanos)
+      throws SQLException {
+    LogEntry first = requireNonNull(batcher.findFirstEntry(target));
+    recordTurn(target, isLongBacklog(target) || isLongBacklog(getChannel(first)));
+    boolean followsVectors = interleaving.followsDependencyVectors(nowNanos);
+    // Bases are cheaper to overtake than unique values, and their batches can run in parallel.
+    int cycleRowCount = followsVectors ? CYCLE_ROW_COUNT : CYCLE_ROW_COUNT / 3;
+    List<LogEntry> entries =
+        batcher.takeEntries(
+            target,
+            interleaving.reduceLimit(batchRowCount, BATCH_IMAGE_BYTES),
+            interleaving.reduceLimit(cycleRowCount, CYCLE_IMAGE_BYTES));
+    boolean followsDependencies =
+        followsVectors
+            && !ScheduledBatch.isStreamed(first.segment())
+            && !ScheduledBatch.collectDependencyVector(entries).isCoveredBy(applied);
+    return new ScheduledBatch(
+        entries,
+        getChannel(first).getLockPolicy(first, nowNanos),
+        new ScheduledBatch.Ordering(followsDependencies, batcher.hasCycle()));
+  }
+
+  private ApplyChannel getChannel(LogEntry entry) {
+    return requireNonNull(channels.get(entry.segment().getChannel()));
+  }
+
+  private boolean waitsForOrderedBatch(LogEntry first, boolean isThrottled) {
+    ApplyChannel channel = getChannel(first);
+    List<ScheduledBatch> cyclic = running.stream().filter(ScheduledBatch::hasCycle).toList();
+    return (isThrottled && isLongBacklog(channel))
+        || waitsForStream(channel, first)
+        || waitsForMemory(first)
+        || (ScheduledBatch.isStreamed(first.segment()) && waitsForQueuedConnection())
+        || cyclic.stream().mapToLong(ScheduledBatch::getImageBytes).sum()
+            > 3 * CYCLE_IMAGE_BYTES / 2
+        || cyclic.stream().mapToLong(ScheduledBatch::getDecodedRowCount).sum()
+            > 3 * CYCLE_ROW_COUNT / 2;
+  }
+
+  /** One connection stays free of long lock waits, for the channels that need no locked row. */
+  private boolean waitsForQueuedConnection() {
+    return countRunning(batch -> batch.getLockPolicy().isQueued()) >= maxBacklogBatchCount - 1;
+  }
+
+  private boolean needsOrderedBatch(ApplyChannel channel) {
+    return hasBacklog(channel) || interleaving.hasChannel(channel.getId());
+  }
+
+  private static boolean hasBacklog(ApplyChannel channel) {
+    return channel.getPendingRowCount() > BACKLOG_ROW_COUNT;
   }
 
   private static boolean isLongBacklog(ApplyChannel channel) {
@@ -349,9 +450,9 @@ public final class ApplyScheduler {
         > 0;
   }
 
-  private static boolean needsOwnBatch(ApplyChannel channel, LogEntry next) {
+  private boolean needsOwnBatch(ApplyChannel channel, LogEntry next) {
     return channel.getFailureCount() > 0
-        || channel.getPendingRowCount() > BACKLOG_ROW_COUNT
+        || needsOrderedBatch(channel)
         || next.segment().chunkedPayload() != null;
   }
 

@@ -170,6 +170,10 @@ public final class ApplyTransaction {
     return job.isLookahead();
   }
 
+  boolean hasCycle() {
+    return job.hasCycle();
+  }
+
   boolean overlapsStream() {
     return overlapsStream;
   }

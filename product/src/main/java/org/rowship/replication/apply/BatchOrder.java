@@ -176,7 +176,7 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
       predecessor.keysPublished.await();
       BitSet sharedEdits =
           predecessor.hasEnded() ? new BitSet() : predecessor.keys.findMatches(edits);
-      if (scheduled.sharesChannel(predecessor.scheduled) || !sharedEdits.isEmpty()) {
+      if (scheduled.dependsOn(predecessor.scheduled) || !sharedEdits.isEmpty()) {
         blockers.add(new Blocker(predecessor, sharedEdits));
       }
     }
@@ -193,7 +193,7 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
           "lock timeout: another office's change of the same row waits for a lock");
     }
     predecessor.ended.await();
-    if (!predecessor.isCommitted && scheduled.sharesChannel(predecessor.scheduled)) {
+    if (!predecessor.isCommitted && scheduled.dependsOn(predecessor.scheduled)) {
       throw new RetryException("an earlier batch of the same channel rolled back");
     }
   }

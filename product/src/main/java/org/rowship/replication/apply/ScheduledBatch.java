@@ -6,10 +6,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
@@ -23,7 +25,19 @@ public final class ScheduledBatch {
   /** A larger segment is streamed: it is read block by block, and its keys are not known ahead. */
   static final long MAX_IMAGE_BYTES = 2 << 20;
 
+  /**
+   * How the {@link CausalBatcher} has ordered the entries.
+   *
+   * @param followsDependencies whether the batch must follow the running batches that its
+   *     dependency vector names. Its collisions then wait for nothing else
+   * @param hasCycle whether an entry precedes one that it needs
+   */
+  record Ordering(boolean followsDependencies, boolean hasCycle) {}
+
   private final List<LogEntry> entries;
+  private final @Nullable Ordering ordering;
+  private final VersionVector versionVector;
+  private final DependencyVector dependencyVector;
   private final boolean isLive;
   private final boolean isLookahead;
   private final LockPolicy lockPolicy;
@@ -31,6 +45,24 @@ public final class ScheduledBatch {
 
   ScheduledBatch(
       List<LogEntry> entries, boolean isLive, boolean isLookahead, LockPolicy lockPolicy) {
+    this(entries, isLive, isLookahead, lockPolicy, null);
+  }
+
+  ScheduledBatch(List<LogEntry> entries, LockPolicy lockPolicy, Ordering ordering) {
+    this(entries, /* isLive= */ false, /* isLookahead= */ false, lockPolicy, ordering);
+  }
+
+  private ScheduledBatch(
+      List<LogEntry> entries,
+      boolean isLive,
+      boolean isLookahead,
+      LockPolicy lockPolicy,
+      @Nullable Ordering ordering) {
+    this.ordering = ordering;
+    dependencyVector = collectDependencyVector(entries);
+    VersionVector.Builder union = new VersionVector.Builder();
+    entries.forEach(entry -> union.add(entry.segment().origin(), entry.segment().counters()));
+    versionVector = union.build();
     this.entries = entries;
     this.isLive = isLive;
     this.isLookahead = isLookahead;
@@ -46,10 +78,33 @@ public final class ScheduledBatch {
     return !Collections.disjoint(channelEnds.keySet(), other.channelEnds.keySet());
   }
 
+  /** Returns whether it must commit after {@code earlier}, and roll back if that does. */
+  boolean dependsOn(ScheduledBatch earlier) {
+    return sharesChannel(earlier)
+        || (followsDependencies()
+            && !earlier.lockPolicy.isQueued()
+            && earlier.channelEnds.keySet().stream().anyMatch(dependencyVector::hasChannel));
+  }
+
+  /** Returns whether a collision would roll it back until its dependency vector is applied. */
+  boolean mayAwaitDependencies(VersionVector applied) {
+    return !followsDependencies() && !dependencyVector.isCoveredBy(applied);
+  }
+
+  static DependencyVector collectDependencyVector(List<LogEntry> entries) {
+    DependencyVector union = DependencyVector.EMPTY;
+    for (LogEntry entry : entries) {
+      union = union.union(entry.segment().dependencyVector());
+    }
+    return union;
+  }
+
+  DependencyVector getDependencyVector() {
+    return dependencyVector;
+  }
+
   public VersionVector collectVersionVector() {
-    VersionVector.Builder union = new VersionVector.Builder();
-    entries.forEach(entry -> union.add(entry.segment().origin(), entry.segment().counters()));
-    return union.build();
+    return versionVector;
   }
 
   /** Returns each change once, in order, except those in {@code alreadyKnown}. */
@@ -77,6 +132,24 @@ public final class ScheduledBatch {
   /** Returns the number of changes that it holds in memory together. */
   long getDecodedRowCount() {
     return isStreamed() ? 0 : entries.stream().mapToLong(entry -> entry.segment().rowCount()).sum();
+  }
+
+  long getImageBytes() {
+    return entries.stream().mapToLong(entry -> entry.segment().imageBytes()).sum();
+  }
+
+  boolean isOrdered() {
+    return ordering != null;
+  }
+
+  /** See {@link Ordering}. */
+  boolean followsDependencies() {
+    return ordering != null && ordering.followsDependencies();
+  }
+
+  /** See {@link Ordering}. */
+  boolean hasCycle() {
+    return ordering != null && ordering.hasCycle();
   }
 
   boolean isLive() {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.CausalOrder;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.DependencyVector;
@@ -74,16 +75,17 @@ final class SegmentBatch implements ApplyJob {
 
   @Override
   public DependencyVector getDependencyVector() {
-    DependencyVector union = DependencyVector.EMPTY;
-    for (LogEntry entry : scheduled.getEntries()) {
-      union = union.union(entry.segment().dependencyVector());
-    }
-    return union;
+    return scheduled.getDependencyVector();
   }
 
   @Override
   public boolean isLookahead() {
     return scheduled.isLookahead();
+  }
+
+  @Override
+  public boolean hasCycle() {
+    return scheduled.hasCycle();
   }
 
   @Override
@@ -102,10 +104,19 @@ final class SegmentBatch implements ApplyJob {
       order.awaitPredecessors();
       applyStream(transaction, scheduled.getEntries().get(0).segment());
     } else {
-      if (!scheduled.isLive() && transaction.getCatalog().observesEachChange()) {
+      boolean isObserved = transaction.getCatalog().observesEachChange();
+      // One lock orders the batches of only one channel.
+      if (isObserved && !scheduled.isLive() && scheduled.getChannelEnds().size() == 1) {
         order.setCommitLock(CommitLock.acquire(transaction.getConnection()));
       }
       List<Change> changes = scheduled.readChanges(store, alreadyKnown);
+      // A replica trigger must see each transaction's changes together.
+      if (scheduled.hasCycle() && !isObserved) {
+        changes = CausalOrder.sortChanges(changes);
+      }
+      if (scheduled.followsDependencies()) {
+        transaction.getChecks().skipDependencyWaits();
+      }
       WriterCheck.checkChanges(transaction, changes);
       transaction.saveLateValues(changes);
       ApplyPipeline.applyChanges(

@@ -153,6 +153,11 @@ public final class Constraints {
     waits.setBlockingChannels(operator);
   }
 
+  /** See {@link DependencyVectorWaits#setBlockingChannels}. */
+  public synchronized int getBlockingChannel(int channel) {
+    return waits.getBlockingChannel(channel);
+  }
+
   synchronized DependencyVectorWaits.Decision decideWait(
       int channel, DependencyVector dependencyVector) {
     return waits.decideWait(channel, dependencyVector, applied.get(), System.nanoTime());

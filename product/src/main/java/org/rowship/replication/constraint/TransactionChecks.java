@@ -23,7 +23,6 @@ import org.rowship.core.constraint.DependencyVectorWaits.Decision;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.ConstraintRechecks;
@@ -51,6 +50,7 @@ public final class TransactionChecks {
   private boolean expectsCollision;
   private boolean hasCollided;
   private boolean isDryRun;
+  private boolean followsDependencies;
   private int savepointCount;
 
   /** Applies a part of a list of changes or rows. */
@@ -82,6 +82,15 @@ public final class TransactionChecks {
   /** Makes a job that is not retried resolve its collisions in its first attempt. */
   public void expectCollision() {
     expectsCollision = true;
+  }
+
+  /**
+   * Makes no collision wait, because the transaction follows or contains the changes of its
+   * dependency vector, except those that depend on it in turn.
+   */
+  public void skipDependencyWaits() {
+    expectCollision();
+    followsDependencies = true;
   }
 
   /** Prepares for writes that are rolled back, in which no collision may count as a rejection. */
@@ -150,6 +159,11 @@ public final class TransactionChecks {
         applyBisecting(half, toKey, step, orderedStep);
       }
     }
+  }
+
+  /** Applies {@code items} unless they collide, and returns whether it has. */
+  public <T> boolean tryApply(List<T> items, Step<T> step) throws SQLException {
+    return tryStep(items, step) == null;
   }
 
   /** Returns the collision for which the step was rolled back, or null. */
@@ -331,14 +345,14 @@ public final class TransactionChecks {
     Set<Integer> awaitedChannels =
         new HashSet<>(dependencyVector.getMissingCounts(constraints.getApplied()).keySet());
     Decision decision = Decision.EVICT;
-    if (!awaitedChannels.isEmpty()) {
+    if (!awaitedChannels.isEmpty() && !followsDependencies) {
       decision =
           channels.size() == 1
               ? constraints.decideWait(channels.iterator().next(), dependencyVector)
               : Decision.WAIT;
     }
     if (decision == Decision.WAIT) {
-      throw new RetryException(
+      throw new DependencyWaitException(
           "a row of %s collides with another, and waits for earlier changes of the offices with IDs %s"
               .formatted(table.schemaVersion().tableName(), awaitedChannels));
     }
