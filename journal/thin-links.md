@@ -101,6 +101,7 @@ A pause can only add delay, so each quick frame proves a lower bound of the spee
 | Off after 5 s | Whole rows would take under half of the measured speed. If a backlog waited, the codec is too slow, and stays off for 20 s |
 
 A token bucket passes bursts at once, and so proves a false speed. It is recognized by saturating at the same speed again, which raises the 1 s to 8, 64 and 128.
+That did not suffice [under a backlog](bug-N11-shaped-link-never-thin.md).
 
 In the model, a host that is paused 33 to 80% of the time never turns a link thin. With real agents, uncapped links, a load of 200 and the head
 office's agent stopped for a third of the time, one link was thin for 1.5 s of a cold first copy, and none afterwards.

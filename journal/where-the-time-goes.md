@@ -201,3 +201,39 @@ precedence, which also lengthens that tail.
 
 Is the catch-up slower than with 0.4.0 on the same hosts, what bounds it on fast and thin links now, and does the fault run keep the 2 minutes after this release's changes? The last
 table could not tell a regression from slow hosts. The answers need each office on its own 4 cores, so the smallest cluster is again 40 hosts and one for the load.
+
+### The main job before this release's changes of speed (827bc112)
+
+All columns are from the same hosts, within half an hour. Each run ended with right copies. The limit is `experiments/postgres_alone.sh` on the benchmark's own table, in one run:
+**25 s at the median host and 43 s at the slowest,** without live edits. On 10 Mbit/s it is 47 s, at the measured 29.6 bytes a change. There, each depot's agent capped its own link.
+
+| | 0.4.0, fast links | Fast links, two runs | Depots on 10 Mbit/s |
+|---|---|---|---|
+| **Time, s** | **84** | **84 / 74** | **94** |
+| First row logged: half, 90%, last, s | Not sampled | 1.6, 1.7, 1.8 / 1.5, 1.6, 1.6 | 1.6, 1.7, 1.7 |
+| Backlog logged | Not sampled | 18, 20, 21 / 17, 17, 17 | 73, 86, 93 |
+| Backlog applied | 42, 62, 84 | 38, 59, 84 / 36, 50, 74 | 74, 86, 94 |
+| Long tail, s | 22 | 25 / 24 | 8 |
+| Live edit over four links: typical, slowest 1%, ms | 143, 417 | 103, 307 / 119, 321 | 260, 1,033 |
+| Local commit, slowest 1% at the median depot, ms | 61 | 28 / 26 | 16 |
+| Core-seconds of the median depot: backends, agent, WAL sender, all | 97, 18, 14, 152 | 87, 21, 13, 132 / 84, 17, 12, 127 | 113, 52, 14, 205 |
+| **Core time of the first 90%, in percent** (last run) | | | |
+| Computing: applying backends | | 59 | 38 |
+| Computing: the agent | | 12 | 18 |
+| Computing: the WAL sender | | 8 | 5 |
+| Computing: applications, background processes, kernel, tunnels | | 6 | 7 |
+| Sending and receiving, in interrupts | | 2 | 2 |
+| On disk | | 0.7 | 0.7 |
+| Waiting for rows from the link, or for the first row | | 3 | 14 |
+| Waiting for the agent, commit order or locks | | 7 | 13 |
+| Waiting for the hypervisor | | 2 | 2 |
+| Why the last ones were last | | Slow hosts, with 125 to 153 core-seconds in backends, and up to 97 stolen | The same hosts, with 167 to 175 in backends, and one with 109 stolen |
+
+**There is no regression,** so the 136 and 186 s above were the hosts. The run of 0.4.0 is handicapped, though: it followed an attempt that filled one disk, because both releases' networks shared it, and it wrote 7.6 GB of WAL against 4.0.
+
+**Fast links are within 1.5 times the limit at the median, and 1.7 to 2.0 times at the last office.** The goal of 30 s assumed a limit of 15 s, from a narrower table.
+Before the cut, the live edits take 0.8 of a depot's 4 cores: 0.26 in the agent, 0.26 in its backends, and the rest in applications and the host. That is 29 of the 127 core-seconds, and leaves 98 for the backlog, where PostgreSQL alone has 4 cores for 25 s.
+`perf` shows no further target. In a catch-up, the largest symbols are B-tree comparisons, lz4 of page images and the buffer table, with 4% each. With live edits alone, no Java method has 0.2% of a hub. A profile with the flight recorder was useless, because its start made the JIT compilers take 16%.
+
+**On 10 Mbit/s, every office waited for the first hub,** which logged 12,000 to 27,000 changes/s for 37 s, and about 40,000 in its last 25 s. Its links had switched between the encodings and whole rows up to five times.
+That led to [a worse fault of the same rule](bug-N11-shaped-link-never-thin.md).
