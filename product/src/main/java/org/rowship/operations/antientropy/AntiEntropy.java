@@ -4,13 +4,15 @@ import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.core.topology.Office;
@@ -52,6 +54,9 @@ public final class AntiEntropy {
   /** A catch-up goes first. Most of its rows would be skipped as being in transit anyway. */
   private static final long MAX_BACKLOG_ROW_COUNT = 50_000;
 
+  /** A neighbor that has failed this many steps in a row no longer delays the others. */
+  private static final int MAX_SHARED_FAILURE_COUNT = 4;
+
   private final Replication replication;
   private final HistoryGuard historyGuard;
   private final Supplier<Catalog> catalogs;
@@ -70,6 +75,10 @@ public final class AntiEntropy {
     long lastStepNanos = System.nanoTime();
     Duration delay = Duration.ZERO;
     @Nullable String lastError;
+    boolean hasExpeditedStep;
+
+    /** The consecutive steps that failed at this neighbor, and not at all of them. */
+    int ownFailureCount;
 
     Run(ComparisonStore.Neighbor neighbor, NeighborComparison comparison) {
       this.neighbor = neighbor;
@@ -123,22 +132,72 @@ public final class AntiEntropy {
   public void run() throws SQLException, InterruptedException {
     while (true) {
       Duration interval = IDLE_POLL_INTERVAL;
-      for (ComparisonStore.Neighbor neighbor :
-          connections.call(connection -> readNeighbors(new ComparisonStore(connection)))) {
+      List<ComparisonStore.Neighbor> neighbors =
+          connections.call(connection -> readNeighbors(new ComparisonStore(connection)));
+      long nowNanos = System.nanoTime();
+      List<Run> expedited = new ArrayList<>();
+      for (ComparisonStore.Neighbor neighbor : neighbors) {
         Run run = runs.get(neighbor.peerId());
         if (run == null ? neighbor.isDue() : neighbor.isUrgent() && !run.neighbor.isUrgent()) {
-          run = new Run(neighbor, new NeighborComparison(connections));
+          run = createRun(neighbor);
         }
-        if (run != null && isReady(run)) {
+        if (run != null && isReady(run, nowNanos)) {
           runs.put(neighbor.peerId(), run);
-          runStep(run);
+          if (isExpedited(run)) {
+            expedited.add(run);
+          } else {
+            runStep(List.of(run), /* isExpedited= */ false);
+          }
           interval = Duration.ZERO;
         } else if (run != null) {
           interval = Comparators.min(interval, POLL_INTERVAL);
         }
       }
+      for (List<Run> group : groupRuns(selectRuns(expedited))) {
+        runStep(group, /* isExpedited= */ true);
+      }
       signal.await(interval);
     }
+  }
+
+  private Run createRun(ComparisonStore.Neighbor neighbor) {
+    return new Run(neighbor, new NeighborComparison(replication.getOfficeId(), neighbor.peerId()));
+  }
+
+  /**
+   * Returns the expedited runs that take a step now. New ones wait until no started one makes
+   * progress, and then start together, so that they can share all their scans.
+   */
+  private List<Run> selectRuns(List<Run> expedited) {
+    List<Run> selected = new ArrayList<>();
+    List<Run> waiting = new ArrayList<>();
+    expedited.forEach(run -> (run.hasExpeditedStep ? selected : waiting).add(run));
+    if (selected.stream().allMatch(run -> run.lastError != null)) {
+      boolean needsRestart =
+          waiting.stream().map(run -> run.comparison.getPosition()).distinct().count() > 1;
+      for (Run run : waiting) {
+        Run started = needsRestart ? createRun(run.neighbor) : run;
+        started.hasExpeditedStep = true;
+        runs.put(run.neighbor.peerId(), started);
+        selected.add(started);
+      }
+    }
+    return selected;
+  }
+
+  /** A comparison with a partial office scans other keys, so it has a group of its own. */
+  private Collection<List<Run>> groupRuns(List<Run> selected) {
+    Topology topology = replication.getTopology();
+    return selected.stream()
+        .collect(
+            Collectors.<Run, Object>groupingBy(
+                run ->
+                    topology.isPartial(replication.getOfficeId())
+                            || topology.isPartial(run.neighbor.peerId())
+                            || run.ownFailureCount >= MAX_SHARED_FAILURE_COUNT
+                        ? run
+                        : run.comparison.getPosition()))
+        .values();
   }
 
   private List<ComparisonStore.Neighbor> readNeighbors(ComparisonStore store) throws SQLException {
@@ -185,20 +244,23 @@ public final class AntiEntropy {
         neighbor.ageSeconds(),
         neighbor.lastResult().differingRowCount(),
         List.copyOf(differences),
-        run == null ? null : run.lastError);
+        run == null ? null : run.lastError,
+        neighbor.isUrgent()
+            ? Long.valueOf(run == null ? 0 : run.comparison.getComparedRowCount())
+            : null);
   }
 
   private boolean isExpedited(Run run) {
     return run.neighbor.isUrgent() && !waiterDeadline.isExpired();
   }
 
-  private boolean isReady(Run run) {
+  private boolean isReady(Run run, long nowNanos) {
     Duration delay = run.delay;
     if (isExpedited(run)) {
       delay = run.lastError == null ? Duration.ZERO : MIN_RETRY_DELAY;
     }
     int nextHopId = replication.getRoute().getNextHopId(run.neighbor.peerId());
-    return System.nanoTime() - run.lastStepNanos >= delay.toNanos()
+    return (delay.isZero() || nowNanos - run.lastStepNanos >= delay.toNanos())
         && replication.hasRows()
         && !replication.getUnmergedNeighborIds().contains(nextHopId)
         && replication
@@ -215,43 +277,73 @@ public final class AntiEntropy {
                         && peer.backlogRows() < MAX_BACKLOG_ROW_COUNT);
   }
 
-  private void runStep(Run run) throws InterruptedException {
-    int peerId = run.neighbor.peerId();
+  /** The runs of {@code group} fail together, so that their positions stay equal. */
+  private void runStep(List<Run> group, boolean isExpedited) throws InterruptedException {
+    List<NeighborComparison> comparisons = group.stream().map(run -> run.comparison).toList();
     List<Office> offices =
         replication.getTopology().offices().stream()
-            .filter(office -> office.id() == peerId || office.id() == replication.getOfficeId())
+            .filter(office -> comparisons.stream().anyMatch(pair -> pair.includesOffice(office)))
             .toList();
     SnapshotSet snapshots =
         new SnapshotSet(
             Transport.createForAgent(rpc),
             offices,
-            isExpedited(run)
-                ? ComparisonProtocol.Mode.EXPEDITED
-                : ComparisonProtocol.Mode.BACKGROUND,
+            isExpedited ? ComparisonProtocol.Mode.EXPEDITED : ComparisonProtocol.Mode.BACKGROUND,
             REQUEST_TIMEOUT);
-    Duration retryDelay = Duration.ZERO;
+    Exception failure = null;
     try (snapshots) {
-      if (run.neighbor.isUrgent()) {
+      if (group.get(0).neighbor.isUrgent()) {
         snapshots.openCurrentSnapshots(REQUEST_TIMEOUT);
       } else {
         snapshots.openSnapshots(REQUEST_TIMEOUT);
       }
-      Optional<ComparisonStore.Result> result = run.comparison.runStep(snapshots, catalogs.get());
-      snapshots.closeSnapshots();
-      if (result.isPresent()) {
-        completeRun(run, result.get());
-      }
-      run.lastError = null;
+      new ComparisonStep(connections, snapshots, comparisons, isExpedited).run(catalogs.get());
     } catch (IOException | SQLException | RuntimeException e) {
-      LOG.debug("the comparison with office {} will be repeated", peerId, e);
+      failure = e;
+      countOwnFailures(group, snapshots.getOffices());
+    }
+    for (Run run : group) {
+      finishStep(run, failure, snapshots.getBudgetDelay());
+    }
+    long nowNanos = System.nanoTime();
+    group.forEach(run -> run.lastStepNanos = nowNanos);
+  }
+
+  private static void countOwnFailures(List<Run> group, List<Office> answeringOffices) {
+    List<Run> failed =
+        group.stream()
+            .filter(
+                run -> answeringOffices.stream().filter(run.comparison::includesOffice).count() < 2)
+            .toList();
+    if (failed.size() < group.size()) {
+      failed.forEach(run -> run.ownFailureCount++);
+    }
+  }
+
+  private void finishStep(Run run, @Nullable Exception stepFailure, Duration budgetDelay)
+      throws InterruptedException {
+    Exception failure = stepFailure;
+    ComparisonStore.Result result = run.comparison.getResult();
+    if (failure == null && result != null) {
+      try {
+        completeRun(run, result);
+      } catch (IOException | SQLException | RuntimeException e) {
+        failure = e;
+      }
+    }
+    Duration retryDelay = Duration.ZERO;
+    if (failure == null) {
+      run.lastError = null;
+      run.ownFailureCount = 0;
+    } else {
+      LOG.debug("the comparison with office {} will be repeated", run.neighbor.peerId(), failure);
       retryDelay =
           run.lastError == null
               ? MIN_RETRY_DELAY
               : Comparators.min(run.delay.multipliedBy(2), MAX_RETRY_DELAY);
-      run.lastError = String.valueOf(e.getMessage());
+      run.lastError = String.valueOf(failure.getMessage());
     }
-    run.delay = Comparators.max(retryDelay, snapshots.getBudgetDelay());
-    run.lastStepNanos = System.nanoTime();
+    run.delay = Comparators.max(retryDelay, budgetDelay);
   }
 
   private void completeRun(Run run, ComparisonStore.Result result)

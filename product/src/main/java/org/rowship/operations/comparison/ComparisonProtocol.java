@@ -101,7 +101,8 @@ public final class ComparisonProtocol {
     /** The snapshot holds no lock between requests, and its work counts against the time budget. */
     BACKGROUND,
     /**
-     * Like {@link #BACKGROUND}, outside the time budget, while {@code rowship wait} waits for it.
+     * Like {@link #BACKGROUND}, but parallel and outside the time budget, while {@code rowship
+     * wait} waits for it.
      */
     EXPEDITED
   }

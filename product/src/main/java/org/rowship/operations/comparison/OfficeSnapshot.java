@@ -86,9 +86,9 @@ final class OfficeSnapshot {
       throw new IllegalStateException("a comparison would delay a table exchange");
     }
     // The lock timeout expires before the request, so that the caller learns the cause.
+    int workerCount = target.mode() == ComparisonProtocol.Mode.BACKGROUND ? 0 : 8;
     Sql.execute(
-        connection,
-        SETTINGS.formatted(isBackground ? 0 : 8, Math.max(1, target.timeoutMillis() * 3 / 4)));
+        connection, SETTINGS.formatted(workerCount, Math.max(1, target.timeoutMillis() * 3 / 4)));
     connection.setAutoCommit(false);
     Sql.execute(connection, "SAVEPOINT unlocked");
     versionVector = VisibleVersionVector.beginSnapshot(connection);

@@ -182,6 +182,18 @@ public final class SnapshotSet implements AutoCloseable {
     isSelected = newIsSelected;
   }
 
+  /** Runs {@code action} while only those selected offices that match {@code filter} are. */
+  public <T> T callWithOffices(Predicate<Office> filter, Action<T> action)
+      throws IOException, InterruptedException {
+    Predicate<Office> previous = isSelected;
+    isSelected = previous.and(filter);
+    try {
+      return action.call();
+    } finally {
+      isSelected = previous;
+    }
+  }
+
   /** Returns the subscription under which a table is compared, or null if all its keys are. */
   @Nullable Subscription findSubscription(int tableId) {
     List<Office> partialOffices =
@@ -361,6 +373,12 @@ public final class SnapshotSet implements AutoCloseable {
   public void close() {
     closeSnapshots();
     executor.shutdownNow();
+  }
+
+  /** Work that sends requests to the selected offices. */
+  @FunctionalInterface
+  public interface Action<T> {
+    T call() throws IOException, InterruptedException;
   }
 
   /** Why {@code office} is not compared. */

@@ -3,6 +3,7 @@ package org.rowship.operations.comparison;
 import static org.rowship.operations.comparison.ComparisonProtocol.BUCKETS_PER_GROUP;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.subset.Subscription;
 import org.rowship.core.topology.Office;
@@ -47,6 +49,9 @@ public final class TableComparison {
     boolean accept(List<RowDifference> differences) throws IOException, InterruptedException;
   }
 
+  /** Offices whose copies are compared with each other, and the consumer of their differences. */
+  public record Group(Predicate<Office> isMember, Consumer consumer) {}
+
   /** A null {@code range} is the whole table. */
   public TableComparison(SnapshotSet snapshots, @Nullable KeyRange range) {
     this.snapshots = snapshots;
@@ -74,26 +79,89 @@ public final class TableComparison {
   /** Returns false if {@code consumer} stopped it before the last difference. */
   public boolean compareRows(int tableId, Consumer consumer)
       throws IOException, InterruptedException {
-    ResolvedLosers resolvedLosers = new ResolvedLosers(snapshots, tableId);
-    return compareHeads(
-        tableId,
-        differences -> {
-          List<RowDifference> remaining = resolvedLosers.filterDifferences(differences);
-          // Anti-entropy merges the heads of an undecided row, which is right in either case.
-          List<RowDifference> decided =
-              remaining.stream()
-                  .filter(
-                      difference ->
-                          snapshots.belongsToAntiEntropy()
-                              || !resolvedLosers.isUndecided(difference))
-                  .toList();
-          undecidedRowCount += remaining.size() - decided.size();
-          return consumer.accept(decided);
-        });
+    return compareGroups(tableId, List.of(new Group(office -> true, consumer)));
   }
 
-  private boolean compareHeads(int tableId, Consumer consumer)
+  /**
+   * Like {@link #compareRows} for each group, but each office scans its rows only once. While a
+   * consumer runs, only the offices of its group are selected.
+   */
+  public boolean compareGroups(int tableId, List<Group> groups)
       throws IOException, InterruptedException {
+    List<GroupComparison> comparisons = new ArrayList<>();
+    for (Group group : groups) {
+      comparisons.add(
+          snapshots.callWithOffices(group.isMember(), () -> new GroupComparison(group, tableId)));
+    }
+    scanTable(tableId);
+    for (List<String> keys : Lists.partition(List.copyOf(keysInTransit), PAGE_KEY_COUNT)) {
+      Map<Office, Digests> responses =
+          snapshots.callAll(ComparisonProtocol.EXTRACT, target -> new Keys(target, keys));
+      for (GroupComparison comparison : comparisons) {
+        Predicate<Office> isMember = comparison.group.isMember();
+        snapshots.callWithOffices(
+            isMember,
+            () -> comparison.compareDigests(Maps.filterKeys(responses, isMember::test), Set.of()));
+      }
+    }
+    boolean isComplete = true;
+    for (GroupComparison comparison : comparisons) {
+      isComplete &=
+          snapshots.callWithOffices(comparison.group.isMember(), comparison::compareBuckets);
+    }
+    return isComplete;
+  }
+
+  /** The state of one group. Its methods need the group's offices to be the selected ones. */
+  private final class GroupComparison {
+    private final Group group;
+    private final ResolvedLosers resolvedLosers;
+    private boolean continues = true;
+
+    GroupComparison(Group group, int tableId) {
+      this.group = group;
+      resolvedLosers = new ResolvedLosers(snapshots, tableId);
+    }
+
+    /** Returns whether the consumer looks for more differences. */
+    boolean compareDigests(Map<Office, Digests> responses, Set<String> comparedKeys)
+        throws IOException, InterruptedException {
+      List<RowDifference> remaining =
+          resolvedLosers.filterDifferences(findDifferences(responses, comparedKeys));
+      // Anti-entropy merges the heads of an undecided row, which is right in either case.
+      List<RowDifference> decided =
+          remaining.stream()
+              .filter(
+                  difference ->
+                      snapshots.belongsToAntiEntropy() || !resolvedLosers.isUndecided(difference))
+              .toList();
+      undecidedRowCount += remaining.size() - decided.size();
+      continues &= group.consumer().accept(decided);
+      return continues;
+    }
+
+    /** Returns false if the consumer stopped it before the last difference. */
+    boolean compareBuckets() throws IOException, InterruptedException {
+      Map<Integer, Long> sizeByBucket = findDifferingBuckets();
+      if (sizeByBucket.isEmpty()) {
+        return true;
+      }
+      snapshots.callAll(
+          ComparisonProtocol.SELECT,
+          target -> new Indexes(target, List.copyOf(sizeByBucket.keySet())));
+      for (List<Integer> buckets : splitIntoPages(sizeByBucket)) {
+        if (!continues) {
+          return false;
+        }
+        compareDigests(
+            snapshots.callAll(ComparisonProtocol.FETCH, target -> new Indexes(target, buckets)),
+            keysInTransit);
+      }
+      return true;
+    }
+  }
+
+  private void scanTable(int tableId) throws InterruptedException {
     var inTransit = snapshots.getChangesInTransit();
     Subscription subscription = snapshots.findSubscription(tableId);
     isFiltered = subscription != null;
@@ -116,33 +184,6 @@ public final class TableComparison {
       scanMillis = Math.max(scanMillis, result.elapsedMillis());
       keysInTransit.addAll(result.keysInTransit());
     }
-    boolean continues = true;
-    for (List<String> keys : Lists.partition(List.copyOf(keysInTransit), PAGE_KEY_COUNT)) {
-      continues &=
-          consumer.accept(
-              findDifferences(
-                  snapshots.callAll(ComparisonProtocol.EXTRACT, target -> new Keys(target, keys)),
-                  Set.of()));
-    }
-    Map<Integer, Long> sizeByBucket = findDifferingBuckets();
-    if (sizeByBucket.isEmpty()) {
-      return true;
-    }
-    snapshots.callAll(
-        ComparisonProtocol.SELECT,
-        target -> new Indexes(target, List.copyOf(sizeByBucket.keySet())));
-    for (List<Integer> buckets : splitIntoPages(sizeByBucket)) {
-      if (!continues) {
-        return false;
-      }
-      continues =
-          consumer.accept(
-              findDifferences(
-                  snapshots.callAll(
-                      ComparisonProtocol.FETCH, target -> new Indexes(target, buckets)),
-                  keysInTransit));
-    }
-    return true;
   }
 
   private Map<Integer, Long> findDifferingBuckets() throws InterruptedException {

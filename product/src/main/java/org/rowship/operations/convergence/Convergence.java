@@ -3,6 +3,7 @@ package org.rowship.operations.convergence;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
@@ -26,6 +28,7 @@ import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.text.TextTable;
 import org.rowship.platform.text.Units;
 import org.rowship.storage.catalog.MigrationProgress;
@@ -42,6 +45,7 @@ public final class Convergence {
   private static final Duration MAX_PROBE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(5);
   private static final long RETRY_DELAY_MILLIS = 50;
+  private static final long MAX_ROUND_DELAY_MILLIS = 1000;
 
   private final AdminClient client;
   private final Stopwatch stopwatch = Stopwatch.createStarted();
@@ -178,6 +182,7 @@ public final class Convergence {
   private Result runProbes(Duration timeout, Consumer<Result> onDelay)
       throws IOException, InterruptedException {
     Duration probeTimeout = FIRST_PROBE_TIMEOUT;
+    Deadline nextReport = Deadline.after(FIRST_PROBE_TIMEOUT);
     while (true) {
       boolean wasCaptured = isCaptured();
       boolean includedMerges = includesMerges;
@@ -191,11 +196,18 @@ public final class Convergence {
         }
         // An office captured before it ran a migration, so target lacks the changes of that
         // migration, or a repair can still reach an office that has answered.
-        capturedIds.clear();
-        capturedVersions = MigrationProgress.EMPTY;
         if (stopwatch.elapsed().compareTo(timeout) < 0) {
+          if (nextReport.isExpired()) {
+            reportDelays(onDelay, elapsedSeconds);
+            nextReport = Deadline.after(FIRST_PROBE_TIMEOUT);
+          }
+          capturedIds.clear();
+          capturedVersions = MigrationProgress.EMPTY;
           repairingIds.clear();
-          Thread.sleep(RETRY_DELAY_MILLIS);
+          // Each round of probes takes CPU time from the comparisons.
+          Thread.sleep(
+              Longs.constrainToRange(
+                  stopwatch.elapsed().toMillis() / 10, RETRY_DELAY_MILLIS, MAX_ROUND_DELAY_MILLIS));
           continue;
         }
       } else if ((isCaptured() && !wasCaptured) || (includesMerges && !includedMerges)) {
@@ -204,15 +216,19 @@ public final class Convergence {
       if (stopwatch.elapsed().compareTo(timeout) >= 0) {
         return new Result(false, elapsedSeconds, explainDelays());
       }
-      try {
-        onDelay.accept(new Result(false, elapsedSeconds, explainDelays()));
-      } catch (AdminException e) {
-        if (!e.isUnavailable()) {
-          throw e;
-        }
-      }
+      reportDelays(onDelay, elapsedSeconds);
       probeTimeout = Comparators.min(probeTimeout.multipliedBy(2), MAX_PROBE_TIMEOUT);
       Thread.sleep(RETRY_DELAY_MILLIS);
+    }
+  }
+
+  private void reportDelays(Consumer<Result> onDelay, double elapsedSeconds) throws IOException {
+    try {
+      onDelay.accept(new Result(false, elapsedSeconds, explainDelays()));
+    } catch (AdminException e) {
+      if (!e.isUnavailable()) {
+        throw e;
+      }
     }
   }
 
@@ -281,9 +297,7 @@ public final class Convergence {
       } else if (mergeQueue != null && pendingIds.contains(office.id())) {
         delays.add(new Delay(office.name(), mergeQueue));
       } else if (repairingIds.contains(office.id())) {
-        delays.add(
-            new Delay(
-                office.name(), "it is comparing its rows with a neighbor's, which may differ"));
+        delays.add(new Delay(office.name(), describeComparisons(office)));
       } else if (pendingIds.contains(office.id())) {
         String cause =
             isCaptured()
@@ -298,6 +312,20 @@ public final class Convergence {
     if (delays.isEmpty() || !isCaptured()) {
       delays.addAll(otherDelays);
     }
+    if (delays.isEmpty()
+        && pendingIds.isEmpty()
+        && capturedVersions.minApplied() < requiredVersion) {
+      delays.add(new Delay("the network", "an office had not run each migration when it answered"));
+    }
     return delays;
+  }
+
+  private static String describeComparisons(OfficeStatus office) {
+    List<String> comparisons =
+        office.antiEntropy() == null ? List.of() : office.antiEntropy().describeUrgentComparisons();
+    return Stream.concat(
+            Stream.of("it is comparing its rows with a neighbor's, which may differ"),
+            comparisons.stream())
+        .collect(Collectors.joining("; "));
   }
 }

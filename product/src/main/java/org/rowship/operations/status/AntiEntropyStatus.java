@@ -1,6 +1,8 @@
 package org.rowship.operations.status;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,8 @@ public record AntiEntropyStatus(long repairedRows, List<Neighbor> neighbors) {
    * @param differingRows the rows that it could not repair
    * @param differences one sentence for each table with such rows, and for each schema difference
    * @param lastError why the last step of the pending comparison failed
+   * @param comparedRows the progress of a pending comparison that {@code rowship wait} waits for;
+   *     otherwise null, and before format 5
    */
   public record Neighbor(
       String name,
@@ -24,5 +28,22 @@ public record AntiEntropyStatus(long repairedRows, List<Neighbor> neighbors) {
       @Nullable Long ageSeconds,
       long differingRows,
       List<String> differences,
-      @Nullable String lastError) {}
+      @Nullable String lastError,
+      @Nullable Long comparedRows) {}
+
+  /** Describes the progress of each comparison that {@code rowship wait} waits for. */
+  public List<String> describeUrgentComparisons() {
+    return neighbors.stream()
+        .filter(neighbor -> neighbor.comparedRows() != null)
+        .sorted(Comparator.comparing(Neighbor::name))
+        .map(
+            neighbor ->
+                String.format(
+                        Locale.ROOT,
+                        "%s: %,d rows so far",
+                        neighbor.name(),
+                        neighbor.comparedRows())
+                    + (neighbor.lastError() == null ? "" : " (" + neighbor.lastError() + ")"))
+        .toList();
+  }
 }
