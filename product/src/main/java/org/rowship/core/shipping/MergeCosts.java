@@ -1,5 +1,6 @@
 package org.rowship.core.shipping;
 
+import com.google.common.primitives.Doubles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
   private static final double MAX_CHANNEL_PAUSE_SECONDS = 4;
   private static final double MIN_IDLE_SECONDS = 3;
   private static final double MAX_DELAY_SECONDS = 30;
+  private static final double MIN_PRIORITY_SECONDS = 10;
+  private static final double MAX_PRIORITY_SECONDS = 45;
 
   /** It leaves time for a merge in place within the two minutes of a catch-up. */
   private static final double MIN_DELAY_BESIDE_WRITERS_SECONDS = 45;
@@ -87,6 +90,18 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
   public boolean isDelayTooLong(double delaySeconds, double idleSeconds) {
     return Math.min(delaySeconds, idleSeconds)
         >= Math.min(MAX_DELAY_SECONDS, MIN_IDLE_SECONDS + 2 * estimateInPlaceSeconds());
+  }
+
+  /**
+   * Returns whether migrations and large backlogs still wait for an exchange that has been delayed
+   * for {@code delaySeconds}. They wait about as long as its repetition would take.
+   */
+  public boolean keepsPriority(double delaySeconds) {
+    return delaySeconds
+        < Doubles.constrainToRange(
+            estimateLoadSeconds() + estimateFinishSeconds(),
+            MIN_PRIORITY_SECONDS,
+            MAX_PRIORITY_SECONDS);
   }
 
   /** Returns whether the delay is so long that blocking the writers is better than waiting on. */

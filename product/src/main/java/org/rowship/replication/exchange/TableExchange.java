@@ -102,6 +102,7 @@ public final class TableExchange implements AutoCloseable {
   private final Connection control;
   private final ExchangeSource source;
   private final ExchangeObserver observer;
+  private final ApplyPause applyPause;
   private final CatalogCache catalogs;
   private final Catalog catalog;
   private final ShadowSet shadows;
@@ -119,7 +120,8 @@ public final class TableExchange implements AutoCloseable {
       CatalogCache catalogs,
       AppliedVersionVector applied,
       ExchangeSource source,
-      ExchangeObserver observer)
+      ExchangeObserver observer,
+      ApplyPause applyPause)
       throws SQLException, InterruptedException {
     this.database = database;
     this.tasks = tasks;
@@ -127,6 +129,7 @@ public final class TableExchange implements AutoCloseable {
     this.catalogs = catalogs;
     this.source = source;
     this.observer = observer;
+    this.applyPause = applyPause;
     ExchangeConditions.checkServer(control);
     while (!ShadowCleaner.tryDropShadows(control)) {
       observer.reportDelay("a dump or a lock that prevents dropping earlier shadow tables");
@@ -217,10 +220,14 @@ public final class TableExchange implements AutoCloseable {
                 control, ExchangeLock.getBarrierTables(shadows).size());
     retryWhileBusy(
         timeoutMillis -> {
-          synchronizeShadows(changedKeys);
-          try (ExchangeLock lock =
-              new ExchangeLock(database, tasks, control, shadows, usesBarriers, timeoutMillis)) {
-            committer.commit(transaction -> exchangeFiles(transaction, lock, changedKeys));
+          try {
+            synchronizeShadows(changedKeys);
+            try (ExchangeLock lock =
+                new ExchangeLock(database, tasks, control, shadows, usesBarriers, timeoutMillis)) {
+              committer.commit(transaction -> exchangeFiles(transaction, lock, changedKeys));
+            }
+          } finally {
+            applyPause.resumeApply();
           }
         });
   }
@@ -256,7 +263,11 @@ public final class TableExchange implements AutoCloseable {
         observer.reportDelay("local changes that could not be mirrored");
       }
       ChangeMirror.enableWrites(control);
-      boolean isClean = changedKeys.mergeQueuedKeys(control, workers) && areEvictionsSettled;
+      boolean isMirrored = changedKeys.mergeQueuedKeys(control, workers);
+      if (!isMirrored) {
+        applyPause.recordDirtyPass();
+      }
+      boolean isClean = isMirrored && areEvictionsSettled;
       cleanCount = isClean ? cleanCount + 1 : 0;
       if (!isClean) {
         areEvictionsSettled =
@@ -279,6 +290,7 @@ public final class TableExchange implements AutoCloseable {
     lock.acquire(connection);
     checkDefinitions(transaction);
     if (!changedKeys.mergeLastKeys(connection)) {
+      applyPause.recordDirtyPass();
       throw new RetryException("local changes that could not be mirrored");
     }
     for (ShadowRelation relation : shadows.getRelations()) {

@@ -8,7 +8,8 @@ import org.rowship.replication.apply.SegmentGate;
 
 /**
  * Delays large backlogs while a merge is finishing. An exchange would have to merge each replayed
- * key into the shadows too, which costs more than its replay.
+ * key into the shadows too, which costs more than its replay. The exchange can also pause all
+ * channels briefly.
  */
 public record BacklogGate(SnapshotContext context, ExchangeMaintenance maintenance)
     implements SegmentGate {
@@ -17,7 +18,9 @@ public record BacklogGate(SnapshotContext context, ExchangeMaintenance maintenan
 
   @Override
   public @Nullable String findWaitCause(Segment next, VersionVector applied) {
-    return maintenance.isMergeFinishing() && countPendingRows(next.getChannel()) >= MIN_ROW_COUNT
+    return maintenance.isApplyPaused()
+            || (maintenance.isMergeFinishing()
+                && countPendingRows(next.getChannel()) >= MIN_ROW_COUNT)
         ? SegmentGate.APPLYING
         : null;
   }

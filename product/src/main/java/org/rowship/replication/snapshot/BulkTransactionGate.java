@@ -18,6 +18,7 @@ import org.rowship.platform.task.Pipeline;
 import org.rowship.replication.apply.ApplyJob;
 import org.rowship.replication.apply.ApplyTransaction;
 import org.rowship.replication.apply.SegmentGate;
+import org.rowship.replication.exchange.ApplyPause;
 import org.rowship.replication.exchange.ExchangeObserver;
 import org.rowship.replication.exchange.ExchangeRefusedException;
 import org.rowship.replication.exchange.ExchangeSource;
@@ -118,9 +119,9 @@ public final class BulkTransactionGate implements SegmentGate {
         maintenance.runMerge(
             BUSY_TIMEOUT,
             () -> true,
-            () -> {
+            applyPause -> {
               try {
-                return exchangeTables(first, payload);
+                return exchangeTables(first, payload, applyPause);
               } catch (SQLException | MalformedDataException e) {
                 LOG.info(
                     "a transaction of {} changes is applied in place: {}",
@@ -135,7 +136,7 @@ public final class BulkTransactionGate implements SegmentGate {
     }
   }
 
-  private List<String> exchangeTables(LogEntry entry, ChunkedPayload payload)
+  private List<String> exchangeTables(LogEntry entry, ChunkedPayload payload, ApplyPause applyPause)
       throws SQLException, InterruptedException {
     Segment segment = entry.segment();
     VersionVector own = VersionVector.of(segment.origin(), segment.counters());
@@ -156,6 +157,7 @@ public final class BulkTransactionGate implements SegmentGate {
         context.exchangeTables(
             source,
             REFUSE_DELAY,
+            applyPause,
             new DroppedFiles(
                 new MergeCosts(segment.rowCount(), payload.byteCount(), 0)
                     ::estimateInPlaceDiskBytes),

@@ -1,5 +1,6 @@
 package org.rowship.replication.snapshot;
 
+import com.google.common.base.Ticker;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
+import org.rowship.replication.exchange.ApplyPause;
 import org.rowship.replication.exchange.DiskSpace;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.slf4j.Logger;
@@ -28,10 +30,12 @@ public final class ExchangeMaintenance {
   private long callCount;
   private volatile BooleanSupplier isFinishing = () -> false;
 
+  private volatile ApplyPause applyPause = new ApplyPause(Ticker.systemTicker());
+
   /** Work that may create shadows. It returns the names of the tables that it exchanged. */
   @FunctionalInterface
   interface Merge {
-    List<String> run() throws SQLException, InterruptedException;
+    List<String> run(ApplyPause applyPause) throws SQLException, InterruptedException;
   }
 
   public ExchangeMaintenance(SnapshotContext context) {
@@ -83,6 +87,11 @@ public final class ExchangeMaintenance {
     return isFinishing.getAsBoolean();
   }
 
+  /** Returns whether an exchange needs all channels to wait. */
+  boolean isApplyPaused() {
+    return applyPause.isActive();
+  }
+
   /** Runs {@code merge}, unless another one still runs after {@code timeout}. */
   void runMerge(Duration timeout, BooleanSupplier isMergeFinishing, Merge merge)
       throws SQLException, InterruptedException {
@@ -94,7 +103,8 @@ public final class ExchangeMaintenance {
       mayHaveShadows = true;
       callCount = 0;
       isFinishing = isMergeFinishing;
-      exchangedTables = merge.run();
+      applyPause = new ApplyPause(Ticker.systemTicker());
+      exchangedTables = merge.run(applyPause);
     } finally {
       isFinishing = () -> false;
       lock.unlock();

@@ -1,6 +1,7 @@
 package org.rowship.replication.snapshot;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,6 @@ final class MergeProgress implements ExchangeObserver {
   /** A delay has ended when it is no longer reported. */
   private static final Duration DELAY_LIFETIME = Duration.ofSeconds(3);
 
-  /** A merge that is delayed for longer no longer precedes other work. */
-  private static final Duration MAX_PRIORITY_DELAY = Duration.ofSeconds(10);
-
   private final IncomingSnapshot snapshot;
   private final LocalActivity activity;
   private final Stopwatch phaseTimer = Stopwatch.createStarted();
@@ -27,6 +25,10 @@ final class MergeProgress implements ExchangeObserver {
   private final Stopwatch sinceDelay = Stopwatch.createStarted();
   private final List<String> phaseTimes = new ArrayList<>();
   private TransferProgress.Phase phase = TransferProgress.Phase.RECEIVING;
+
+  /** How long this phase has waited. The work between two delays does not count. */
+  private Duration delayedTime = Duration.ZERO;
+
   private long tableRowCount;
   private long mergedRowCount;
   private @Nullable String inPlaceReason;
@@ -77,6 +79,9 @@ final class MergeProgress implements ExchangeObserver {
   public synchronized void reportDelay(String cause) throws ExchangeRefusedException {
     if (delayCause == null) {
       sinceFirstDelay.reset().start();
+      delayedTime = Duration.ZERO;
+    } else {
+      delayedTime = delayedTime.plus(Comparators.min(sinceDelay.elapsed(), DELAY_LIFETIME));
     }
     delayCause = cause;
     sinceDelay.reset().start();
@@ -93,7 +98,7 @@ final class MergeProgress implements ExchangeObserver {
   /** See {@link ExchangeMaintenance#isMergeFinishing}. */
   synchronized boolean isFinishing() {
     return phase != TransferProgress.Phase.RECEIVING
-        && (delayCause == null || sinceFirstDelay.elapsed().compareTo(MAX_PRIORITY_DELAY) < 0);
+        && (delayCause == null || getCosts().keepsPriority(delayedTime.toMillis() / 1000.0));
   }
 
   /** Returns the path and the duration of each phase of the last attempt, for the log. */

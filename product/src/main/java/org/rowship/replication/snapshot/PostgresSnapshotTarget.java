@@ -7,6 +7,7 @@ import java.util.List;
 import org.rowship.core.shipping.Message;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.replication.exchange.ApplyPause;
 import org.rowship.replication.exchange.ExchangeConditions;
 
 /** Merges snapshots into the replicated tables, and knows what a merge would cost their users. */
@@ -52,7 +53,7 @@ public final class PostgresSnapshotTarget implements SnapshotTarget {
                 maintenance.runMerge(
                     ChronoUnit.FOREVER.getDuration(),
                     merger::isFinishing,
-                    () -> runMerge(merger, endAction)));
+                    applyPause -> runMerge(merger, applyPause, endAction)));
     return merger;
   }
 
@@ -78,9 +79,9 @@ public final class PostgresSnapshotTarget implements SnapshotTarget {
     guardRemoval.tryRemovePolicies(connection);
   }
 
-  private List<String> runMerge(SnapshotMerger started, Runnable endAction)
+  private List<String> runMerge(SnapshotMerger started, ApplyPause applyPause, Runnable endAction)
       throws SQLException, InterruptedException {
-    if (started.mergeSnapshot() && !context.applied().hasRows()) {
+    if (started.mergeSnapshot(applyPause) && !context.applied().hasRows()) {
       for (int attempt = 0;
           attempt < 50 && !context.pool().call(guardRemoval::tryRemovePolicies);
           attempt++) {

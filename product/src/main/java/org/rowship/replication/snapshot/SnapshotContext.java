@@ -10,6 +10,7 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
+import org.rowship.replication.exchange.ApplyPause;
 import org.rowship.replication.exchange.ExchangeObserver;
 import org.rowship.replication.exchange.ExchangeSource;
 import org.rowship.replication.exchange.ShadowCleaner;
@@ -40,6 +41,7 @@ public record SnapshotContext(
   List<String> exchangeTables(
       ExchangeSource source,
       ExchangeObserver observer,
+      ApplyPause applyPause,
       DroppedFiles droppedFiles,
       TableExchange.BatchSource batches,
       TableExchange.Committer committer)
@@ -47,7 +49,8 @@ public record SnapshotContext(
     pool.run(ShadowCleaner::checkDrop);
     try (Connection control = database.connect(tasks);
         TableExchange exchange =
-            new TableExchange(database, tasks, control, catalogs, applied, source, observer)) {
+            new TableExchange(
+                database, tasks, control, catalogs, applied, source, observer, applyPause)) {
       droppedFiles.reclaimSpace(control);
       return exchange.exchangeTables(pool, droppedFiles.trackWrites(batches), committer);
     } catch (SQLException e) {

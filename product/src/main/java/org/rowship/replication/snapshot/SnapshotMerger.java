@@ -15,6 +15,7 @@ import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.RetryDelay;
 import org.rowship.platform.text.Units;
 import org.rowship.replication.apply.ApplyDryRun;
@@ -22,6 +23,7 @@ import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyTransaction;
 import org.rowship.replication.apply.RetirementCheck;
 import org.rowship.replication.constraint.ShadowConstraints;
+import org.rowship.replication.exchange.ApplyPause;
 import org.rowship.replication.exchange.DiskSpace;
 import org.rowship.replication.exchange.ExchangeRefusedException;
 import org.rowship.replication.exchange.ExchangeSource;
@@ -130,12 +132,13 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
    * Retries until the snapshot is merged. Returns false if its link has closed too early, or its
    * chunks are gone.
    */
-  boolean mergeSnapshot() throws SQLException, InterruptedException {
+  boolean mergeSnapshot(ApplyPause applyPause) throws SQLException, InterruptedException {
     Instant startedAt = Instant.now();
     while (!snapshot.isAbandoned()) {
       Stopwatch attemptTime = Stopwatch.createStarted();
+      long catalogVersion = context.catalogs().get().getVersion();
       try {
-        if (inPlaceReason != null || !tryExchange()) {
+        if (inPlaceReason != null || !tryExchange(applyPause)) {
           mergeInPlace();
         }
         LOG.info(
@@ -168,15 +171,30 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
           }
           failure = new ChannelStatus(source.peerId(), startedAt, cause);
           progress.startAttempt(inPlaceReason);
-          snapshot.awaitAbandonment(retryDelay.recordFailure(attemptTime.elapsed()));
+          awaitRetry(retryDelay.recordFailure(attemptTime.elapsed()), catalogVersion);
         }
       }
     }
     return false;
   }
 
+  /**
+   * A migration since the attempt's start either caused its failure or may have ended it, so it
+   * ends the delay and resets its growth.
+   */
+  private void awaitRetry(Duration delay, long catalogVersion) throws InterruptedException {
+    Deadline deadline = Deadline.after(delay);
+    do {
+      snapshot.awaitAbandonment(RETRY_DELAY);
+      if (context.catalogs().get().getVersion() != catalogVersion) {
+        retryDelay.recordSuccess();
+        return;
+      }
+    } while (!deadline.isExpired() && !snapshot.isAbandoned());
+  }
+
   /** Returns false if it has set {@link #inPlaceReason}. */
-  private boolean tryExchange() throws SQLException, InterruptedException {
+  private boolean tryExchange(ApplyPause applyPause) throws SQLException, InterruptedException {
     progress.startAttempt(null);
     // The size of wide rows shows only in the first chunks.
     snapshot.awaitChunk(0, Duration.ZERO);
@@ -196,7 +214,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
     try {
       if (inPlaceReason == null) {
         context.pool().run(this::checkNoRepairs);
-        exchangeTables();
+        exchangeTables(applyPause);
       }
     } catch (ExchangeRefusedException e) {
       inPlaceReason = e.getMessage();
@@ -213,14 +231,14 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
             source.covered().subtract(source.initial()));
   }
 
-  private void exchangeTables() throws SQLException, InterruptedException {
+  private void exchangeTables(ApplyPause applyPause) throws SQLException, InterruptedException {
     long catalogVersion = readCatalogVersion();
     SnapshotReader reader =
         context.pool().call(connection -> createReader(connection, RESUME_TIMEOUT));
     try {
       exchangedTables =
           context.exchangeTables(
-              source, progress, droppedFiles, reader::readBatch, this::commitExchange);
+              source, progress, applyPause, droppedFiles, reader::readBatch, this::commitExchange);
     } catch (ExchangeRefusedException e) {
       throw e;
     } catch (SQLException e) {

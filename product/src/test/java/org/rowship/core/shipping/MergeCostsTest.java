@@ -34,4 +34,12 @@ class MergeCostsTest {
     assertThat(new MergeCosts(rowCount, 0, rowCount).isDelayAboveLimit(delaySeconds))
         .isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"60000, 9, true", "60000, 10, false", "12000000, 44, true", "12000000, 45, false"})
+  void keepsPriorityForAboutTheTimeOfARepetition(
+      long rowCount, double delaySeconds, boolean expected) {
+    assertThat(new MergeCosts(rowCount, 0, rowCount).keepsPriority(delaySeconds))
+        .isEqualTo(expected);
+  }
 }
