@@ -33,3 +33,5 @@ machine). A first version tested only whether the table had any loser, and then 
 
 **Test.** `ApplicationConflictIT.staleSaveIsLoggedUnderACounterAndRefusedByTheRecipes`. One run with Hibernate 6.6.13 gave the same results:
 the counter's stale save passed and its winner was logged, and both recipes raised `OptimisticLockException`.
+
+[H12](bug-H12-stale-delete.md) later replaced the test for a stale save.

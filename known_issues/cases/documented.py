@@ -29,33 +29,6 @@ def add_case(name, description, function, *arguments):
     CASES[name] = run_case
 
 
-def run_stale_save(counter_column, stale_statement):
-    schema = f"CREATE TABLE item (id bigint PRIMARY KEY, status text, address text, note text, {counter_column} int NOT NULL);"
-    with SmallCluster(TWO_OFFICES, schema, ["item"], "INSERT INTO item VALUES (1, 'new', 'old address', '', 0);") as cluster:
-        stop_agents(cluster, HUB_A)
-        cluster.run_sql(HUB_A, f"UPDATE item SET status = 'packed', {counter_column} = 1 WHERE id = 1 AND {counter_column} = 0")
-        cluster.run_sql(HEAD, f"UPDATE item SET address = 'winning address', {counter_column} = 1 WHERE id = 1 AND {counter_column} = 0")
-        # A user at hub-1 loads the row here: ('packed', 'old address', '', 1).
-        start_agents(cluster, HUB_A)
-        cluster.assert_converged()
-        assert_exercised(cluster.get_value(HUB_A, "SELECT address FROM item") == "winning address", "the edit of head has not won")
-        error = cluster.try_sql(HUB_A, f"{stale_statement.format(counter_column)} WHERE id = 1 AND {counter_column} = 1")
-        cluster.assert_converged()
-        query = """SELECT (SELECT count(*) FROM item WHERE address = 'winning address')
-            + (SELECT count(*) FROM rowship.conflict c WHERE c::text LIKE '%winning address%')"""
-        for office in cluster.offices:
-            assert_true(poll_condition(lambda: cluster.get_value(office, query), 15),
-                        f"the stale statement passed its optimistic lock, and the winner's address is in neither the table nor the conflict "
-                        f"log of {office}: {cluster.run_sql(office, 'SELECT status, address FROM item')}")
-        return f"the winner's address is kept; the statement's error: {error}"
-
-
-FULL_SAVE_SQL = "UPDATE item SET status = 'packed', address = 'old address', note = 'fragile', {} = 2"
-add_case("stale_orm_delete", "An ORM delete that was loaded before a conflict's winner arrived fails, or logs the winner.",
-         run_stale_save, "version", "DELETE FROM item")
-add_case("stale_orm_delete_control", "So does a full save under a counter column named version.", run_stale_save, "version", FULL_SAVE_SQL)
-
-
 def run_keys_from_ticket_table(tables, declaration_sql=""):
     schema = "CREATE TABLE ticket (id bigserial PRIMARY KEY); CREATE TABLE item (id bigint PRIMARY KEY, value text);" + declaration_sql
     refusal_pattern = "ticket" not in tables and not declaration_sql and r"ticket_id_seq|item\.id"

@@ -2,7 +2,6 @@
 """Cases for large backlogs and long histories."""
 
 import os
-import statistics
 import sys
 import time
 
@@ -89,58 +88,6 @@ def check_snapshot_with_old_conflicts():
 def check_snapshot_with_old_conflicts_control():
     """They do if those rows were edited without a conflict."""
     return run_snapshot_with_old_conflicts(has_conflicts=False)
-
-
-def run_row_with_many_conflicts(counter_name):
-    """Compares the updates of a row with 2,000 resolved conflicts and of a row with none, each after the other office's edit."""
-    conflict_count = int(2000 * SCALE)
-    schema = f"CREATE TABLE stock (id int PRIMARY KEY, note text, {counter_name} int);"
-    update = f"UPDATE stock SET note = md5(random()::text), {counter_name} = {counter_name} + 1 WHERE id = %s RETURNING note"
-    with Network(TWO_OFFICES, schema, ["stock"], "INSERT INTO stock VALUES (1, '', 0), (2, '', 0);") as cluster, \
-            cluster.open_connection("head") as head, cluster.open_connection("hub-1") as hub:
-        cursors = [head.cursor(), hub.cursor()]
-
-        def wait_for_equal_rows(key):
-            while len({cursor.execute("SELECT note FROM stock WHERE id = %s", (key,)) or cursor.fetchone() for cursor in cursors}) > 1:
-                time.sleep(0.002)
-
-        def measure_update_ms(key):
-            durations = []
-            for cursor in cursors * 20:
-                start_time = time.monotonic()
-                cursor.execute(update, (key,))
-                durations.append(1000 * (time.monotonic() - start_time))
-                wait_for_equal_rows(key)
-            return statistics.median(durations)
-
-        for _ in range(conflict_count):
-            for statement in (f"BEGIN; {update % 1}", "COMMIT"):
-                for cursor in cursors:
-                    cursor.execute(statement)
-            wait_for_equal_rows(1)
-        cluster.measure_convergence()
-        cluster.run_command("conflict", "resolve", "--all", "--keep", "winner")
-        cluster.measure_convergence()
-        cluster.assert_rows("SELECT state, count(*) FROM rowship.conflict WHERE state <> 'superseded' GROUP BY state",
-                            [("resolved", conflict_count)])
-        for cursor in cursors:
-            cursor.execute("SET synchronous_commit = off")
-        busy_ms, quiet_ms = measure_update_ms(1), measure_update_ms(2)
-        result = f"an update takes {busy_ms:.1f} ms after {conflict_count} resolved conflicts, and {quiet_ms:.1f} ms without any"
-        assert_true(busy_ms < 5 * quiet_ms + 2, result)
-        return result
-
-
-@register_case
-def check_row_with_many_conflicts():
-    """The time of an update does not grow with its row's resolved conflicts, although the table has a column named version."""
-    return run_row_with_many_conflicts("version")
-
-
-@register_case
-def check_row_with_many_conflicts_control():
-    """It does not if that column has another name."""
-    return run_row_with_many_conflicts("edit_count")
 
 
 if __name__ == "__main__":

@@ -18,6 +18,7 @@ BEGIN
   EXIT deletes WHEN NOT FOUND;
   ${scope_delete_guard}
   ${token_guard}
+  ${log_stale_deletes}
   IF NOT is_bulk THEN
     ${claim_single}
     ${read_new_key}

@@ -5,11 +5,14 @@ import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
 import static org.rowship.testing.Waits.waitUntilAsserted;
 
+import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
@@ -19,7 +22,7 @@ class ApplicationConflictIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}\nuser_group: {}\nparking: {}\nrole: {}\nrole_link: {}\nrole_grant: {}\nshipment: {}",
+              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}\nuser_group: {}\nparking: {}\nrole: {}\nrole_link: {}\nrole_grant: {}\nshipment: {}\ninvoice_line: {}\nparcel: {}\nstock: {}",
               """
               CREATE TABLE plain (id int, site int, note text, PRIMARY KEY (id, site));
               CREATE TABLE indexed (LIKE plain INCLUDING ALL, UNIQUE (id));
@@ -34,6 +37,11 @@ class ApplicationConflictIT {
                 created_at timestamptz DEFAULT now(), note text, UNIQUE (grantor_id, grantee_id));
               CREATE TABLE parking (plate text PRIMARY KEY, slot int UNIQUE);
               CREATE TABLE shipment (id int PRIMARY KEY, revision int, saved_at timestamptz, status text, address text, ratio float8);
+              CREATE TABLE invoice_line (id int PRIMARY KEY, lock_no smallint, role_id int REFERENCES role, address text, note text);
+              CREATE TABLE parcel (LIKE invoice_line INCLUDING ALL, FOREIGN KEY (role_id) REFERENCES role) PARTITION BY RANGE (id);
+              CREATE TABLE parcel_low PARTITION OF parcel FOR VALUES FROM (0) TO (100);
+              CREATE TABLE parcel_high PARTITION OF parcel DEFAULT;
+              CREATE TABLE stock (id int PRIMARY KEY, version int);
               """)
           .withSeed(
               """
@@ -41,6 +49,9 @@ class ApplicationConflictIT {
               INSERT INTO indexed TABLE plain;
               INSERT INTO role VALUES (1), (2);
               INSERT INTO shipment SELECT generate_series(1, 5), 0, now(), 'new', 'dock 0', 1;
+              INSERT INTO invoice_line SELECT generate_series(1, 11), 0, 1, 'old';
+              INSERT INTO parcel TABLE invoice_line;
+              INSERT INTO stock VALUES (1, 0);
               INSERT INTO partitioned TABLE plain;
               INSERT INTO label VALUES ('a', '2027-01-01 00:00+00'), ('b', '2027-01-01 00:00+00');
               """)
@@ -171,6 +182,75 @@ class ApplicationConflictIT {
     assertEverywhere(cluster, "SELECT count(*) FROM role_link", "0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"invoice_line", "parcel"})
+  void staleDeleteOrPartialSaveIsLoggedUnderAnyCounterName(String table) throws Exception {
+    editConcurrently(
+        cluster,
+        "UPDATE %s SET lock_no = 1, note = 'loser'".formatted(table),
+        "UPDATE %1$s SET lock_no = 1, address = 'winner'; UPDATE %1$s SET lock_no = 2 WHERE id = 8"
+            .formatted(table));
+
+    for (String statement :
+        List.of(
+            "DELETE FROM %s WHERE id = 1 AND lock_no = 1",
+            "DELETE FROM %s WHERE id IN (2, 3) AND lock_no = 1",
+            "UPDATE %s SET lock_no = 2, address = 'stale' WHERE id = 4 AND lock_no = 1",
+            // Only the entity's second save overwrites a value of the winner.
+            "UPDATE %s SET lock_no = 2, note = 'stale' WHERE id = 5 AND lock_no = 1",
+            "UPDATE %s SET lock_no = 3, address = 'stale' WHERE id = 5 AND lock_no = 2",
+            "UPDATE %s SET lock_no = 2, address = 'stale', id = 106 WHERE id = 6 AND lock_no = 1",
+            "MERGE INTO %s USING (VALUES (7)) v (key) ON id = key WHEN MATCHED THEN DELETE",
+            // No session that has read a loser runs these.
+            "DELETE FROM %s WHERE id = 8 AND lock_no = 2",
+            "UPDATE %s SET address = 'no lock', role_id = 2 WHERE id = 9",
+            "UPDATE %s SET lock_no = lock_no WHERE id IN (10, 11)")) {
+      cluster.execute("depot", statement.formatted(table));
+    }
+    cluster.execute("head", "DELETE FROM %s WHERE id = 10".formatted(table));
+    cluster.waitUntilConverged();
+
+    assertEverywhere(
+        cluster,
+        """
+        SELECT concat_ws(' ', string_agg(row_key ->> 'id', ' ' ORDER BY row_key), losing_office, losing_row ->> 'address')
+        FROM rowship.conflict WHERE table_name = '%s' AND state = 'superseded' GROUP BY losing_office, losing_row ->> 'address'
+        """
+            .formatted(table),
+        "1 2 3 4 5 6 7 head winner");
+    try (Connection admin = cluster.connectAsAdmin("depot")) {
+      assertThat(
+              Sql.queryStrings(
+                  admin,
+                  "SELECT DISTINCT conflict_id = rowship.compute_conflict_id(table_id, key, origin, counter) FROM rowship.conflict_entry"))
+          .containsExactly("t");
+    }
+  }
+
+  /** The old losers are planted in a transaction that rolls back, so no agent sees them. */
+  @Test
+  void updateReadsOnlyTheLatestLosersOfItsRow() throws Exception {
+    editConcurrently(cluster, "UPDATE stock SET version = 1", "UPDATE stock SET version = 1");
+    try (Connection connection = cluster.connectAsAdmin("depot")) {
+      connection.setAutoCommit(false);
+      Sql.execute(
+          connection,
+          """
+          INSERT INTO rowship.conflict_entry
+          SELECT (jsonb_populate_record(e, jsonb_build_object('conflict_id', i, 'version', 0, 'losing_row', '{"version": 0}'::json))).*
+          FROM rowship.conflict_entry e JOIN rowship.replicated_table t USING (table_id), generate_series(1, 2000) i
+          WHERE t.relation = 'stock'::regclass
+          """);
+      String readCount =
+          "SELECT pg_stat_get_xact_tuples_returned(indexrelid) FROM pg_index WHERE indrelid = 'rowship.conflict_entry'::regclass";
+      String totalQuery = "SELECT sum(n) FROM (" + readCount + ") c (n)";
+      long initialCount = Sql.queryLong(connection, totalQuery);
+      Sql.execute(connection, "UPDATE stock SET version = 2");
+      assertThat(Sql.queryLong(connection, totalQuery) - initialCount).isBetween(1L, 100L);
+      connection.rollback();
+    }
+  }
+
   /**
    * The statements are those of an entity with a counter, a timestamp or all columns as its lock.
    */
@@ -210,7 +290,8 @@ class ApplicationConflictIT {
         "SELECT concat_ws(' ', row_key -> 'id', losing_office, losing_row ->> 'status')"
             + overwritten,
         "1 head cancelled",
-        "2 head cancelled");
+        "2 head cancelled",
+        "3 head cancelled");
     cluster.execute("head", "SELECT rowship.resolve_conflict(conflict_id, 'loser')" + overwritten);
     assertThat(cluster.queryStrings("head", "SELECT DISTINCT status || ratio FROM shipment"))
         .containsExactly("cancelled0.30000000000000004");

@@ -77,7 +77,7 @@ final class CaptureSql {
         "delete",
         takeMark
             + logReplacedRows()
-            + captureDeletes(oldRows, restampRows(oldRows), null)
+            + captureDeletes(oldRows, logStaleDeletes("old_rows"), restampRows(oldRows), null)
             + renderFragment(
                 "evicted_duplicates", selectRows("old_rows", getImageColumns()), Map.of()));
     if (isPartitioned) {
@@ -89,7 +89,10 @@ final class CaptureSql {
               "changed_key := rowship.exchange_new_key(%s, %s, deleted_key, NULL);"
                   .formatted(table.id(), SINGLE_BASE),
               "(SELECT n.*, NULL::text AS new_key FROM " + oldRow + " n)");
-      variables.put("capture_delete", captureDeletes(oldRow, restampRows(oldRow), keyChanges));
+      variables.put(
+          "capture_delete",
+          captureDeletes(
+              oldRow, logStaleDeletes(selectFields("OLD")), restampRows(oldRow), keyChanges));
       String newRow = selectRows(selectFields("NEW"), getImageColumns());
       variables.put("capture_insert", captureInserts(newRow));
       variables.put("queue_checks", queueChecks(newRow));
@@ -187,20 +190,39 @@ final class CaptureSql {
   }
 
   private String logStaleSaves(String oldSource) {
-    if (table.isInternal() || !tableVariables.containsKey("lock_counters")) {
+    return logStaleWrites(
+        oldSource,
+        "old_row.origin",
+        "(SELECT %s FROM %s r WHERE %s)"
+            .formatted(
+                selectJson(schemaVersion.getColumns()),
+                table.name(),
+                joinKeyColumns("r.%s = n.k%s", " AND ")));
+  }
+
+  private String logStaleDeletes(String oldSource) {
+    return logStaleWrites(oldSource, "base_origin", "NULL");
+  }
+
+  /**
+   * @param singleOrigin the variable that has the origin of a single old row
+   * @param savedRow SQL for the JSON of the row that has replaced {@code n}
+   */
+  private String logStaleWrites(String oldSource, String singleOrigin, String savedRow) {
+    if (table.isInternal() || !tableVariables.containsKey("counter_names")) {
       return "";
     }
-    String json = selectJson(schemaVersion.getColumns());
+    String columns =
+        "%s, %s AS row_json, %s AS text_row"
+            .formatted(
+                getImageColumns(), selectJson(schemaVersion.getColumns()), selectTextForms());
     return renderFragment(
         "stale_saves",
-        selectRows(
-            oldSource,
-            getImageColumns()
-                + ", %s AS row_json, %s AS text_row".formatted(json, selectTextForms())),
+        selectRows(oldSource, columns),
         Map.of(
-            "saved_row", json,
-            "shape_id", String.valueOf(schemaVersion.id()),
-            "key_match", joinKeyColumns("r.%s = n.k%s", " AND ")));
+            "single_origin", singleOrigin,
+            "saved_row", savedRow,
+            "shape_id", String.valueOf(schemaVersion.id())));
   }
 
   private String selectTextForms() {
@@ -282,7 +304,7 @@ final class CaptureSql {
         newRows,
         Map.of(
             "is_changed", IS_CHANGED,
-            "capture_old_keys", captureDeletes(oldKeys, "", keyChanges),
+            "capture_old_keys", captureDeletes(oldKeys, "", "", keyChanges),
             "capture_new_keys", captureInserts(filter.formatted(newRows)),
             "restamp_old_keys", restampRows(oldKeys),
             "queue_checks", queueChecks(filter.formatted(newRows))));
@@ -292,7 +314,8 @@ final class CaptureSql {
     return renderFragment("queue_checks", rows, Map.of());
   }
 
-  private String captureDeletes(String rows, String restamp, @Nullable KeyChanges keyChanges) {
+  private String captureDeletes(
+      String rows, String logStaleDeletes, String restamp, @Nullable KeyChanges keyChanges) {
     String stamp = "rowship.get_origin(), drawn_counter, new_version, deleted_at, epoch, holder";
     String tombstone = "(" + stamp + ", deleted_key, changed_key)";
     String storeDeletes =
@@ -319,6 +342,7 @@ final class CaptureSql {
             .formatted(tombstone);
     Map<String, String> variables = new HashMap<>();
     variables.put("token_guard", TokenSql.getWriteGuard(table, rows));
+    variables.put("log_stale_deletes", logStaleDeletes);
     variables.put("tombstone", tombstone);
     variables.put("read_new_key", keyChanges == null ? "" : keyChanges.singleRead());
     variables.put("old_key_match", joinKeyColumns("t.%s = old_key.k%s", " AND "));

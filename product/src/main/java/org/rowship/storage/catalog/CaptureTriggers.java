@@ -146,9 +146,12 @@ public final class CaptureTriggers {
     variables.put("old_compact_key", tombstones.getCompactKey("OLD"));
     Sql.queryStrings(
             connection,
-            "SELECT quote_literal(array_agg(name)) FROM rowship.list_lock_counters(?::regclass) name HAVING count(*) > 0",
+            """
+            SELECT format('%L, %L', array_agg(name), ARRAY(SELECT rowship.list_lock_counters(?::regclass)))
+            FROM rowship.list_counter_candidates(?::regclass) name HAVING count(*) > 0""",
+            table.name(),
             table.name())
-        .forEach(names -> variables.put("lock_counters", names));
+        .forEach(names -> variables.put("counter_names", names));
     variables.put("new_key", KindColumns.getNewKey(schemaVersion, "NEW"));
     variables.put("new_compact_key", tombstones.getCompactKey("NEW"));
     Subscription subscription = SubsetStore.readLocalSubscription(connection);

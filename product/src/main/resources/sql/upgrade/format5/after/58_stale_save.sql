@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS rowship.is_stale_save;
