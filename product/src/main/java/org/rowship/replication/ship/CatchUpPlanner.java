@@ -22,6 +22,7 @@ final class CatchUpPlanner {
 
   private final LocalOffice local;
 
+  private final int peerId;
   private final Shipper shipper;
   private final SendWindow window;
   private VersionVector withheld = VersionVector.EMPTY;
@@ -31,8 +32,9 @@ final class CatchUpPlanner {
   /** Only a link that had a backlog throughout shows its rate. */
   private boolean hadBacklog;
 
-  CatchUpPlanner(LocalOffice local, Shipper shipper, SendWindow window) {
+  CatchUpPlanner(LocalOffice local, int peerId, Shipper shipper, SendWindow window) {
     this.local = local;
+    this.peerId = peerId;
 
     this.shipper = shipper;
     this.window = window;
@@ -82,7 +84,8 @@ final class CatchUpPlanner {
       Mark mark, ChannelPosition backlog, double linkBytesPerSecond, boolean canExchange)
       throws SQLException {
     OptionalDouble heldShare = shipper.getHeldShare();
-    if (heldShare.isEmpty()) {
+    if (heldShare.isEmpty()
+        || local.snapshotReceiver().getTarget().leadsToObserverByFallback(peerId)) {
       return false;
     }
     // After a restore or a move, the mark is far behind what the peer knows.

@@ -11,6 +11,7 @@ import org.rowship.core.subset.Subscription;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.snapshot.SnapshotSender;
+import org.rowship.replication.snapshot.SnapshotTarget;
 
 /** Negotiates snapshot transfers on one link. Only the link's thread calls it. */
 final class SnapshotProtocol {
@@ -53,7 +54,7 @@ final class SnapshotProtocol {
     Subscription own = local.subsets().subscription;
     subscription = own.isPartial() ? own : peerHello.subscription();
     upward = own.isPartial() ? new UpwardSnapshots(local, peer) : null;
-    planner = new CatchUpPlanner(local, shipper, frames.getWindow());
+    planner = new CatchUpPlanner(local, peerId, shipper, frames.getWindow());
   }
 
   /** Runs before each round of shipping. */
@@ -69,7 +70,10 @@ final class SnapshotProtocol {
       shipper.startSnapshot(header);
     }
     if (peerPreference != null) {
-      local.snapshotReceiver().getTarget().recordPreference(peerId, peerPreference);
+      SnapshotTarget target = local.snapshotReceiver().getTarget();
+      target.recordPreference(peerId, peerPreference);
+      // A failover or a move can relay the peer's copy of a segment to any office.
+      shipper.setObserved(peerPreference.observesEachChange() || target.hasObserver());
       // A partial office's own snapshot can wait for its surplus.
       if (upward == null
           && !peerPreference.observesEachChange()
@@ -116,7 +120,6 @@ final class SnapshotProtocol {
       }
     } else if (message instanceof Message.SnapshotPreference preference) {
       peerPreference = preference;
-      shipper.setObserved(preference.observesEachChange());
     } else if (message instanceof Message.SnapshotStart start) {
       checkHeader(start.header());
     } else if (message instanceof Message.SnapshotRequest request) {

@@ -4,6 +4,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.rowship.core.route.Route;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -27,8 +30,29 @@ public final class ChangeObservers {
    */
   public boolean observesChangesFrom(int peerId) {
     return context.catalogs().get().observesEachChange()
-        || context.route().get().getAllNeighborIds().stream()
-            .anyMatch(id -> id != peerId && neighborIds.contains(id));
+        || (!neighborIds.isEmpty()
+            && context.route().get().getAllNeighborIds().stream()
+                .anyMatch(id -> id != peerId && neighborIds.contains(id)));
+  }
+
+  /** Returns whether any office has a replica trigger. */
+  public boolean hasObserver() {
+    return observesChangesFrom(Office.NONE);
+  }
+
+  /**
+   * Returns whether a failover can make the side of {@code peerId} deliver this office's changes to
+   * a trigger beyond another neighbor.
+   */
+  public boolean leadsToObserverByFallback(int peerId) {
+    Route route = context.route().get();
+    Topology tree = route.getConfiguredTree();
+    Set<Integer> peerSideIds = route.getOfficeIdsBehind(peerId);
+    return neighborIds.stream()
+        .filter(id -> id != peerId)
+        .flatMap(id -> route.getOfficeIdsBehind(id).stream())
+        .flatMap(id -> tree.getFallbackIds(id).stream())
+        .anyMatch(peerSideIds::contains);
   }
 
   /** Stores what a neighbor has stated, since that still holds while it is offline. */

@@ -43,6 +43,16 @@ public final class PostgresSnapshotTarget implements SnapshotTarget {
   }
 
   @Override
+  public boolean hasObserver() {
+    return observers.hasObserver();
+  }
+
+  @Override
+  public boolean leadsToObserverByFallback(int peerId) {
+    return observers.leadsToObserverByFallback(peerId);
+  }
+
+  @Override
   public RunningMerge startMerge(int peerId, IncomingSnapshot snapshot, Runnable endAction) {
     SnapshotMerger merger = new SnapshotMerger(context, peerId, snapshot, activity);
     context

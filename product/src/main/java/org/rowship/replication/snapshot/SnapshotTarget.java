@@ -29,6 +29,16 @@ public interface SnapshotTarget {
 
   void recordPreference(int peerId, Message.SnapshotPreference preference) throws SQLException;
 
+  /** See {@link ChangeObservers#hasObserver}. */
+  default boolean hasObserver() {
+    return false;
+  }
+
+  /** See {@link ChangeObservers#leadsToObserverByFallback}. */
+  default boolean leadsToObserverByFallback(int peerId) {
+    return false;
+  }
+
   /**
    * Merges in the background, and runs {@code endAction} once {@code snapshot} is merged or
    * abandoned.
