@@ -11,8 +11,8 @@ import psycopg2
 
 from documented_support import (
     CHAIN, CONVERGENCE_SECONDS, DEPOT_A, FOUR_OFFICES, HEAD, HUB_A, HUB_B, SmallCluster, TWO_OFFICES, accept_refusal, build_acquire_sql,
-    build_seed_sql, copy_disk, create_base_backup, expire_log, get_item_value, insert_padding, poll_condition, require_condition,
-    restore_data_directory, restore_disk, start_agents, start_database_with_environment, start_office, start_unless_refused, stop_agents, stop_office,
+    build_seed_sql, copy_disk, get_item_value, poll_condition, require_condition,
+    restore_disk, start_agents, start_database_with_environment, start_office, start_unless_refused, stop_agents, stop_office,
     update_items)
 from harness import CASES, ITEM_SCHEMA, assert_equal, assert_exercised, assert_true, format_line, run_cases
 
@@ -61,34 +61,6 @@ def run_join(join_sql):
 add_case("natural_join", "A NATURAL JOIN of replicated tables returns the rows of plain tables, or fails with 0A000.",
          run_join, "NATURAL JOIN dock")
 add_case("natural_join_control", "JOIN ... USING returns them.", run_join, "JOIN dock USING (dock_id)")
-
-
-def run_restore_after_log_expiry(is_log_expired):
-    with SmallCluster(TWO_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(10)) as cluster:
-        stop_agents(cluster, HEAD)
-        update_items(cluster, HUB_A, "in backup", range(1, 11))
-        backup_directory = create_base_backup(cluster, HUB_A, "backup")
-        start_agents(cluster, HEAD)
-        cluster.assert_converged()
-        cluster.run_sql(HEAD, "UPDATE item SET value = 'later edit'")
-        cluster.assert_converged()
-        end_time = cluster.get_value(HEAD, "SELECT now()")
-        for office in cluster.offices:
-            insert_padding(cluster, office, 9)
-        cluster.assert_converged()
-        if is_log_expired:
-            expire_log(cluster, HEAD, 2, end_time)
-        restore_data_directory(cluster, HUB_A, backup_directory)
-        start_office(cluster, HUB_A)
-        cluster.assert_converged()
-        poll_condition(lambda: cluster.get_value(HEAD, "SELECT count(*) FROM rowship.conflict WHERE state = 'open'"), 30)
-        cluster.assert_rows("SELECT losing_row->>'value', winning_row->>'value', count(*) FROM rowship.conflict WHERE state = 'open' GROUP BY 1, 2", [])
-        return "no office has an open conflict"
-
-
-add_case("old_backup_false_conflicts", "A backup's last edits, which head received and then replaced, are no open conflicts after its restore.",
-         run_restore_after_log_expiry, True)
-add_case("old_backup_false_conflicts_control", "They are none while head has their log.", run_restore_after_log_expiry, False)
 
 
 def copy_table(cursor, source):

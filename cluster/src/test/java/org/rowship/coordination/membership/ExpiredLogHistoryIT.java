@@ -63,6 +63,36 @@ class ExpiredLogHistoryIT {
     assertValues(1, "later");
   }
 
+  /**
+   * No log has the backup's last edits, and they are not among the last samples of their office.
+   */
+  @Test
+  void oldBackupMakesNoConflictAfterEachLogHasExpired() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    updateItem(DEPOT, 9, "backup");
+    updateItem(DEPOT, 10, "backup");
+    Backups backups = new Backups(cluster, DEPOT);
+    Path backup = backups.createBaseBackup();
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    updateItem("head", 9, "later");
+    expireLog(HUB);
+    for (int index = 0; index < 12; index++) {
+      updateItem(DEPOT, 10, "edit " + index);
+      cluster.waitUntilValue("head", "SELECT name FROM item WHERE id = 10", "edit " + index);
+    }
+    for (String office : List.of("head", HUB)) {
+      cluster.waitUntilValue(
+          office, "SELECT count(*) <= 1 FROM rowship.segment WHERE lane = 3", "t");
+    }
+
+    backups.restoreBaseBackup(backup);
+    cluster.start(DEPOT, ProcessKind.BOTH);
+    assertValues(9, "later");
+    assertValues(10, "edit 11");
+  }
+
   @Test
   void outageWithLostAcknowledgementsMakesNoConflict() throws Exception {
     cluster.waitUntilConverged();

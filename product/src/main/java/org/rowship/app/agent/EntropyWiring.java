@@ -66,7 +66,7 @@ final class EntropyWiring {
   }
 
   static void start(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
-    engine.sampleClient.start(rpc, engine.historyGuard);
+    engine.sampleClient.start(rpc, engine.historyGuard, office.pool);
     new ComparisonService(
             office.database,
             office.pool,

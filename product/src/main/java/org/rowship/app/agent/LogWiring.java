@@ -108,7 +108,8 @@ final class LogWiring {
             office.log,
             office.marks,
             PostgresHistoryStore.createRetentionListener(
-                new SampleArchive(office.officeId, office.log)));
+                new SampleArchive(office.officeId, office.log),
+                id -> office.routes.get().getAllNeighborIds().contains(id)));
     office.scheduler.schedule(
         "retention",
         RETENTION_INTERVAL,

@@ -30,6 +30,7 @@ public final class HaltRecovery {
           "knowledge",
           "mark",
           "history_sample",
+          "sample_batch",
           "own_history",
           "link_baseline",
           "confirmed_change",

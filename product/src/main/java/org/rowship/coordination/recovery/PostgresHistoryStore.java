@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.rowship.coordination.adoption.AdoptionPublisher;
 import org.rowship.coordination.adoption.RowStaging;
@@ -75,7 +76,8 @@ public record PostgresHistoryStore(Connection connection) implements HistoryStor
   }
 
   /** Runs {@code archive} in each transaction that deletes segments. */
-  public static LogRetention.Listener createRetentionListener(SampleArchive archive) {
+  public static LogRetention.Listener createRetentionListener(
+      SampleArchive archive, IntPredicate isNeighbor) {
     return new LogRetention.Listener() {
       @Override
       public void beforeDiscard(
@@ -83,6 +85,10 @@ public record PostgresHistoryStore(Connection connection) implements HistoryStor
           throws SQLException {
         archive.archiveSamples(
             new PostgresHistoryStore(connection), channel, endPosition, peerPositions);
+        if (isNeighbor.test(channel)) {
+          NeighborSampleArchive.archiveSamples(
+              connection, channel, endPosition, archive.log().getLogStart());
+        }
       }
 
       @Override

@@ -1,13 +1,16 @@
 package org.rowship.coordination.recovery;
 
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.routing.RpcException;
@@ -34,14 +37,18 @@ public final class RpcSampleClient implements SampleClient {
   private final CompletableFuture<Rpc> startedRpc = new CompletableFuture<>();
 
   /** Lets {@code guard} answer the other offices. This office's requests wait until then. */
-  public void start(Rpc rpc, HistoryGuard guard) {
+  public void start(Rpc rpc, HistoryGuard guard, ConnectionPool pool) {
     rpc.register(
         ENDPOINT,
-        (senderId, request) ->
-            new Response(
-                guard.findSamples(request.channel(), request.candidates()).stream()
-                    .map(Entry::of)
-                    .toList()));
+        (senderId, request) -> {
+          Set<Sample> samples =
+              new LinkedHashSet<>(guard.findSamples(request.channel(), request.candidates()));
+          samples.addAll(
+              pool.call(
+                  connection ->
+                      NeighborSampleArchive.findSamples(connection, request.candidates())));
+          return new Response(samples.stream().map(Entry::of).toList());
+        });
     startedRpc.complete(rpc);
   }
 

@@ -42,12 +42,11 @@ public record Marker(
 
   public Encoder encode(Encoder output) {
     output.writeUnsigned(id).writeBoolean(isDispute).writeVersionVector(changes);
-    encodeSamples(output);
-    return output.writeVersionVector(gaps);
+    return encodeSamples(output, samples).writeVersionVector(gaps);
   }
 
   /** Each field is the difference from the previous sample, so sorted ones take about 5 bytes. */
-  private void encodeSamples(Encoder output) {
+  public static Encoder encodeSamples(Encoder output, List<History.Sample> samples) {
     output.writeUnsigned(samples.size());
     History.Sample previous = NO_SAMPLE;
     for (History.Sample sample : samples) {
@@ -57,9 +56,10 @@ public record Marker(
           .writeSigned(sample.editedAtMicros() - previous.editedAtMicros());
       previous = sample;
     }
+    return output;
   }
 
-  private static List<History.Sample> decodeSamples(Decoder input) {
+  public static List<History.Sample> decodeSamples(Decoder input) {
     List<History.Sample> samples = new ArrayList<>();
     History.Sample previous = NO_SAMPLE;
     for (int count = input.readCount("a sample count"); count > 0; count--) {
