@@ -153,6 +153,24 @@ class RebootedTokensIT {
     assertWaitsForDepot(2);
   }
 
+  /** As with {@code cp -a} or {@code rsync} into the existing directory, the key keeps its inode. */
+  @Test
+  void restoredDatabaseWaitsForTheDepotIfTheLinkRecordIsRestoredInPlace() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    waitUntilOnlyTheUplinkIsRecorded();
+    Path disk = copyHubDiskWhileIsolated();
+    cluster.start("depot-1", ProcessKind.AGENT);
+    incrementOnlyAtDepot();
+    cluster.kill("hub-1", ProcessKind.BOTH);
+    Path copy = disk.resolve(OfficeDirectory.LINKS_FILE);
+    long writtenAtMillis = Json.decode(Files.readAllBytes(copy), LinkRecord.class).writtenAtMillis();
+    Waits.waitUntilAsserted(
+        () -> assertThat(System.currentTimeMillis()).isGreaterThan(writtenAtMillis + 2000));
+    Commands.runCommand("cp", "-a", copy.toString(), getHubDirectory().toString());
+    restoreHubDatabase(disk);
+    assertWaitsForDepot(2);
+  }
+
   @Test
   void rebootedHeadOfficeDoesNotWaitForTheDepotOfAFencedHub() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);

@@ -1,6 +1,9 @@
 package org.rowship.coordination.token;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,9 @@ import org.rowship.replication.progress.OfficeProgress;
 
 /** Keeps the {@link LinkRecord}. Only one thread uses it. */
 public final class LinkRecordFile {
+  /** The longest time from a record's creation to the last status change of its file. */
+  private static final long MAX_WRITE_MILLIS = 1000;
+
   private final StateFile<LinkRecord> file;
   private final OfficeProgress office;
   private final MarkerCounter markers;
@@ -28,8 +34,9 @@ public final class LinkRecordFile {
   public LinkRecordFile(Path directory, OfficeProgress office, MarkerCounter markers) {
     this.office = office;
     this.markers = markers;
-    file = new StateFile<>(directory.resolve(OfficeDirectory.LINKS_FILE), LinkRecord.class);
-    initial = file.read().orElse(null);
+    Path path = directory.resolve(OfficeDirectory.LINKS_FILE);
+    file = new StateFile<>(path, LinkRecord.class);
+    initial = file.read().filter(record -> isOriginalFile(path, record)).orElse(null);
     // A suspended session ships changes, and does not update the record.
     file.delete();
   }
@@ -45,9 +52,26 @@ public final class LinkRecordFile {
           new LinkRecord(
               markerCount,
               openIds,
-              office.getSeenVersionVector().filterOffice(office.getOfficeId()));
+              office.getSeenVersionVector().filterOffice(office.getOfficeId()),
+              System.currentTimeMillis());
+      file.write(written);
+      if (System.currentTimeMillis() - written.writtenAtMillis() > MAX_WRITE_MILLIS) {
+        // The file looks like a restored one, so the next call writes it again.
+        written = null;
+      }
+    } else {
+      file.write(written);
     }
-    file.write(written);
+  }
+
+  /** No file copy can preserve the time of the last status change, even onto an existing file. */
+  private static boolean isOriginalFile(Path path, LinkRecord record) {
+    try {
+      long changedAtMillis = ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
+      return Math.abs(changedAtMillis - record.writtenAtMillis()) <= MAX_WRITE_MILLIS;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Returns whether the record of the previous session shows that no offline office is needed. */

@@ -11,8 +11,10 @@ import org.rowship.core.version.VersionVector;
  * @param openIds the offices with a link, read after {@code markerCount}
  * @param ownChanges includes all that the office has shipped to an office that is not in {@code
  *     openIds}
+ * @param writtenAtMillis tells the file from a restored copy, whose status has changed later
  */
-public record LinkRecord(long markerCount, Set<Integer> openIds, VersionVector ownChanges) {
+public record LinkRecord(
+    long markerCount, Set<Integer> openIds, VersionVector ownChanges, long writtenAtMillis) {
   /**
    * Returns whether {@code applied} has each own change that can have left the office.
    *
