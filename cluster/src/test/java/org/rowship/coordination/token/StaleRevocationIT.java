@@ -21,10 +21,13 @@ class StaleRevocationIT {
   private static final String READ_VALUES =
       "SELECT string_agg(id || '=' || value, ' ' ORDER BY id) FROM rate WHERE id > 1";
 
+  private static final String READ_FIRST_VALUES =
+      "SELECT string_agg(value::text, ' ' ORDER BY id) FROM rate WHERE id <= 2";
+
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-              TestCluster.CHAIN + "depot-2: {id: 4, parent: hub-1}\nbranch: {id: 5, parent: head}",
+              TestCluster.CHAIN + "depot-2: {id: 4, parent: hub-1}\nbranch: {id: 5, parent: head}\ndepot-3: {id: 6, parent: hub-1, fallbacks: []}",
               "rate: {token: true}\nitem: {}",
               "CREATE TABLE rate (id int PRIMARY KEY, value int DEFAULT 0); CREATE TABLE item (id int PRIMARY KEY, value int)")
           .withSeed(
@@ -109,6 +112,33 @@ class StaleRevocationIT {
             cluster.queryStrings(
                 "head", "SELECT losing_row ->> 'value' FROM rowship.conflict WHERE state = 'open'"))
         .containsExactly("100");
+  }
+
+  @Test
+  @Order(4)
+  void editsThatAHubAdmitsAfterTheRetirementStayLosers() throws Exception {
+    new TokenClient(cluster, "depot-3").acquire("rate", formatKeys(1, 2));
+    String values = cluster.queryString("depot-3", READ_FIRST_VALUES);
+    cluster.waitUntilValue("head", "SELECT count(*) FROM rate WHERE _token_holder = 6", 2);
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.kill("depot-3", ProcessKind.AGENT);
+    cluster.runCommand("office", "retire", "depot-3", "--refuse-late-edits").assertSuccess();
+    head.acquire("rate", formatKeys(1, 2));
+    cluster.execute("depot-3", "UPDATE rate SET value = 666 WHERE id = 1; DELETE FROM rate WHERE id = 2");
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.start("hub-1", ProcessKind.AGENT);
+    cluster.start("depot-3", ProcessKind.AGENT);
+    cluster.waitUntilValue("hub-1", READ_FIRST_VALUES, "666");
+    cluster.kill("depot-3", ProcessKind.BOTH);
+
+    cluster.start("head", ProcessKind.AGENT);
+    String losers = "SELECT count(*) FROM rowship.conflict WHERE losing_office = 'depot-3'";
+    cluster.waitUntilValue("head", losers, 2);
+    // A call returns only after the restorations of its rows.
+    new TokenClient(cluster, "hub-1").acquire("rate", formatKeys(1, 2));
+    head.acquire("rate", formatKeys(1, 2));
+    assertThat(cluster.queryString("head", READ_FIRST_VALUES)).isEqualTo(values);
+    assertThat(cluster.queryLong("head", losers + " AND state = 'open'")).isEqualTo(2);
   }
 
   private static void retireOffice(String office) throws Exception {

@@ -26,6 +26,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.apply.ApplyTransaction;
 import org.rowship.replication.apply.LocalJob;
+import org.rowship.replication.apply.RetirementCheck;
 import org.rowship.replication.apply.SlowPath;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ConflictStore;
@@ -82,7 +83,7 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
             table.tableId(),
             keys == null ? null : keys.stream().map(RowKey::image).toArray(byte[][]::new));
     List<Entry> entries = new ArrayList<>();
-    Multimap<RowKey, Change> losersByKey = Multimaps.index(losers, Change::key);
+    Multimap<RowKey, Change> losersByKey = Multimaps.index(RetirementCheck.omitLateEdits(connection, losers), Change::key);
     for (List<RowKey> batch : Iterables.partition(losersByKey.keySet(), BATCH_KEY_COUNT)) {
       if (keys == null && entries.size() >= JOB_ENTRY_COUNT) {
         break;

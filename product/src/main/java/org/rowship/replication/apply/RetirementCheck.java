@@ -85,6 +85,28 @@ public final class RetirementCheck {
     return rejected;
   }
 
+  /**
+   * Returns {@code changes} without the edits that an office saved after its retirement, and
+   * without the token releases that repeat them.
+   */
+  public static List<Change> omitLateEdits(Connection connection, List<Change> changes)
+      throws SQLException {
+    Map<Integer, RetirementRule> rulesByOfficeId = new HashMap<>();
+    List<Change> timely = new ArrayList<>();
+    for (Change change : changes) {
+      int officeId = change.id().getOfficeId();
+      RetirementRule rule = rulesByOfficeId.get(officeId);
+      if (rule == null) {
+        rule = readRule(connection, /* isHeadOffice= */ true, officeId);
+        rulesByOfficeId.put(officeId, rule);
+      }
+      if (change.stamp().editedAtMicros() <= rule.cutoffMicros()) {
+        timely.add(change);
+      }
+    }
+    return timely;
+  }
+
   private static boolean isUserTable(ApplyTransaction transaction, Change change) {
     Table table = transaction.getCatalog().findTable(change.key().tableId());
     return table != null && !table.isInternal() && !transaction.getCatalog().isRemoved(change);
@@ -92,7 +114,11 @@ public final class RetirementCheck {
 
   private static RetirementRule readRule(
       Connection connection, Topology topology, int officeId, int retiredId) throws SQLException {
-    boolean isHeadOffice = topology.getHead().id() == officeId;
+    return readRule(connection, topology.getHead().id() == officeId, retiredId);
+  }
+
+  private static RetirementRule readRule(Connection connection, boolean isHeadOffice, int retiredId)
+      throws SQLException {
     return Sql.queryOne(
         connection,
         READ_TIMES,
