@@ -15,6 +15,7 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.postgres.PostgresServer;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.Standby;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -78,6 +79,41 @@ class FormerDatabaseIT {
       cluster.start(HUB, ProcessKind.DATABASE);
       cluster.waitUntilValue(HUB, "SELECT count(*) FROM rowship.halt", 1);
       assertRefused(() -> cluster.execute(HUB, "INSERT INTO item VALUES (5)"), READ_ONLY);
+    }
+  }
+
+  @Test
+  void oldPrimaryIsFencedAfterAJoinAndAChangeOfItsFileModes() throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(
+                    "head: {id: 1}\nhub: {id: 2, parent: head}",
+                    "item: {}",
+                    "CREATE TABLE item (id int PRIMARY KEY)")
+                .start();
+        Standby standby = Standby.start(cluster, HUB)) {
+      cluster.waitUntilConverged();
+      cluster.waitUntilFirstCopyCleanedUp(HUB);
+      cluster.kill(HUB, ProcessKind.AGENT);
+      promoteStandby(cluster, standby.server());
+      Path versionFile = cluster.getOffice(HUB).getServer().dataDirectory().resolve("PG_VERSION");
+      Files.setPosixFilePermissions(versionFile, Files.getPosixFilePermissions(versionFile));
+
+      String invitation = cluster.getDirectory().resolve("_invitation").toString();
+      Waits.waitUntilAsserted(
+          () -> cluster.runCommand("office", "invite", HUB, "--output", invitation).assertSuccess());
+      CommandResult.runRowship(
+              "join",
+              "--invitation=" + invitation,
+              "--keep-database",
+              "--directory=" + cluster.getOffice(HUB).getDirectory(),
+              "--database=" + standby.server().getAdminUrl())
+          .assertSuccess();
+      cluster.start(HUB, ProcessKind.AGENT);
+
+      cluster.waitUntilValue(HUB, "SELECT count(*) FROM rowship.halt", 1);
+      assertRefused(() -> cluster.execute(HUB, "INSERT INTO item VALUES (1)"), READ_ONLY);
+      Path logins = cluster.getOffice(HUB).getDirectory().resolve("former_logins.json");
+      Waits.waitUntilAsserted(() -> assertThat(logins).doesNotExist());
     }
   }
 

@@ -11,6 +11,7 @@ import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.enrolment.SchemaTemplate;
 import org.rowship.coordination.membership.MembershipFiles;
 import org.rowship.coordination.migration.SchemaBaseline;
+import org.rowship.coordination.recovery.FormerDatabases;
 import org.rowship.coordination.recovery.LocationGuard;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
@@ -158,6 +159,9 @@ public record OfficeSetup(
   }
 
   private OfficeDirectory writeDirectory(Database login) throws IOException {
+    if (OfficeDirectory.exists(directory)) {
+      FormerDatabases.recordLogin(OfficeDirectory.open(directory));
+    }
     return OfficeDirectory.write(directory, settings.withDatabaseUrl(login.getUrl()), network);
   }
 

@@ -5,11 +5,15 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.rowship.core.topology.AgentLocation;
 import org.rowship.core.topology.DatabaseHistory;
 import org.rowship.core.topology.DatabaseHistory.Departure;
 import org.rowship.core.topology.DatabaseHistory.Entry;
+import org.rowship.core.topology.DatabaseIdentity;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.StateFile;
 import org.rowship.platform.database.Database;
@@ -69,7 +73,7 @@ public final class FormerDatabases {
     WriteRefusal.setEnabledForDatabase(connection, false);
     FormerDatabases databases =
         new FormerDatabases(directory, earlier.withCurrent(path, current, Instant.now()), tasks);
-    databases.file.write(databases.history);
+    databases.writeHistory();
     for (Departure departure : databases.history.departures()) {
       if (departure.database().equals(earlier.current()) && !databases.tryFence(departure)) {
         LOG.warn(
@@ -80,6 +84,24 @@ public final class FormerDatabases {
     if (!databases.history.departures().isEmpty()) {
       tasks.start("former-databases", databases::retryDepartures);
     }
+  }
+
+  /**
+   * Keeps the agent's login before a join replaces it, because the previous database does not get
+   * the new password.
+   */
+  public static void recordLogin(OfficeDirectory directory) {
+    Set<String> urls = new LinkedHashSet<>(readFormerUrls(directory));
+    urls.add(directory.getDatabase().getUrl());
+    openLoginsFile(directory).write(urls.toArray(String[]::new));
+  }
+
+  private static List<String> readFormerUrls(OfficeDirectory directory) {
+    return openLoginsFile(directory).read().map(List::of).orElse(List.of());
+  }
+
+  private static StateFile<String[]> openLoginsFile(OfficeDirectory directory) {
+    return new StateFile<>(directory.getFormerLoginsFile(), String[].class);
   }
 
   /** Suspends the tokens until the office has caught up with all neighbors, also after a reboot. */
@@ -106,7 +128,7 @@ public final class FormerDatabases {
     Entry former = departure.database();
     boolean isComplete = true;
     for (Database host : directory.getDatabase().splitAddress(former.address())) {
-      try (Connection connection = host.connectForProbe(tasks)) {
+      try (Connection connection = connectToHost(host)) {
         if (isDatabase(connection, former)) {
           isComplete = tryFenceDatabase(connection, former);
           break;
@@ -118,15 +140,54 @@ public final class FormerDatabases {
     }
     if (isComplete) {
       history = history.withoutDeparture(departure);
-      file.write(history);
+      writeHistory();
     }
     return isComplete;
   }
 
+  private void writeHistory() {
+    file.write(history);
+    if (history.departures().isEmpty()) {
+      openLoginsFile(directory).delete();
+    }
+  }
+
+  /** Tries the agent's former logins to that host if it refuses the current password. */
+  private Connection connectToHost(Database host) throws SQLException {
+    Iterator<Database> formerLogins =
+        readFormerUrls(directory).stream()
+            .flatMap(url -> new Database(url).splitAddress(host.getAddress()).stream())
+            .iterator();
+    for (Database login = host; ; login = formerLogins.next()) {
+      try {
+        return login.connectForProbe(tasks);
+      } catch (SQLException e) {
+        if (!SqlStates.hasState(e, SqlStates.INVALID_PASSWORD)) {
+          throw e;
+        } else if (!formerLogins.hasNext()) {
+          LOG.warn(
+              "the server at {} refuses the agent's login; if it has the previous database, keep applications away from it",
+              host.getAddress());
+          throw e;
+        }
+      }
+    }
+  }
+
   private boolean isDatabase(Connection connection, Entry former) throws SQLException {
     return !Sql.queryBoolean(connection, "SELECT pg_is_in_recovery()")
-        && LocationReader.readDatabase(connection).equals(former.identity())
+        && hasIdentity(connection, former)
         && LocalState.readOrigin(connection) != history.current().origin();
+  }
+
+  /** After {@code chown}, the files look like a copy, but the agent's last start is on record. */
+  private static boolean hasIdentity(Connection connection, Entry former) throws SQLException {
+    DatabaseIdentity identity = LocationReader.readDatabase(connection);
+    return identity.equals(former.identity())
+        || (identity.hasTimelineOf(former.identity())
+            && LocationGuard.readRecordedLocation(connection)
+                .filter(location -> location.origin() == former.origin())
+                .isPresent());
   }
 
   /** Spares a database with an agent, since the neighbors then decide which copy halts. */

@@ -139,7 +139,7 @@ public final class LocationGuard {
         "DELETE FROM rowship.halt WHERE kind = 'CLONE'; UPDATE rowship.copy_priority SET priority = DEFAULT, location_hash = NULL, location = NULL");
   }
 
-  private static Optional<AgentLocation> readRecordedLocation(Connection connection)
+  static Optional<AgentLocation> readRecordedLocation(Connection connection)
       throws SQLException {
     return Sql.queryFirst(
         connection,

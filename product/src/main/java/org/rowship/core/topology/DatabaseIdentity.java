@@ -24,6 +24,11 @@ public record DatabaseIdentity(String lineage, long timeline, @Nullable Long fil
         && Objects.equals(filesCreatedAt, earlier.filesCreatedAt);
   }
 
+  /** Returns whether this is {@code earlier}, or a physical copy of it that was not promoted. */
+  public boolean hasTimelineOf(DatabaseIdentity earlier) {
+    return lineage.equals(earlier.lineage) && timeline == earlier.timeline;
+  }
+
   /** Returns whether this is a promoted standby or backup of {@code earlier}. */
   public boolean isPromotedFrom(DatabaseIdentity earlier) {
     return lineage.equals(earlier.lineage)

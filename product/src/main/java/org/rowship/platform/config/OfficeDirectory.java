@@ -85,6 +85,10 @@ public final class OfficeDirectory {
     return path.resolve("databases.json");
   }
 
+  public Path getFormerLoginsFile() {
+    return path.resolve("former_logins.json");
+  }
+
   public Path getPath() {
     return path;
   }
