@@ -23,6 +23,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   counter bigint := nextval('rowship.key_counter');
   clock_micros bigint := (date_part('epoch', clock_timestamp()) - 1735689600) * 1e6;
+  unused_result bigint;
 BEGIN
   IF counter < clock_micros - 100000 THEN
     -- The lock keeps two callers from setting the counter back. The exception releases it at once.
@@ -43,7 +44,12 @@ BEGIN
     PERFORM rowship.skip_earlier_keys(clock_micros);
     counter := nextval('rowship.key_counter');
   END IF;
-  RETURN (${office_id}::bigint << 51) | counter;
+  counter := (${office_id}::bigint << 51) | counter;
+  -- An ordinary role cannot read the counter, so lastval() would fail.
+  IF to_regproc('rowship.restore_lastval') IS NOT NULL THEN
+    unused_result := rowship.restore_lastval(counter);
+  END IF;
+  RETURN counter;
 END $$;
 
 -- Returns whether Rowship updates only a stamp, or removes a row that can return. Any role can set the custom

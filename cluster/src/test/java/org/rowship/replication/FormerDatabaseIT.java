@@ -100,7 +100,8 @@ class FormerDatabaseIT {
 
       String invitation = cluster.getDirectory().resolve("_invitation").toString();
       Waits.waitUntilAsserted(
-          () -> cluster.runCommand("office", "invite", HUB, "--output", invitation).assertSuccess());
+          () ->
+              cluster.runCommand("office", "invite", HUB, "--output", invitation).assertSuccess());
       CommandResult.runRowship(
               "join",
               "--invitation=" + invitation,

@@ -153,7 +153,9 @@ class RebootedTokensIT {
     assertWaitsForDepot(2);
   }
 
-  /** As with {@code cp -a} or {@code rsync} into the existing directory, the key keeps its inode. */
+  /**
+   * As with {@code cp -a} or {@code rsync} into the existing directory, the key keeps its inode.
+   */
   @Test
   void restoredDatabaseWaitsForTheDepotIfTheLinkRecordIsRestoredInPlace() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);
@@ -163,7 +165,8 @@ class RebootedTokensIT {
     incrementOnlyAtDepot();
     cluster.kill("hub-1", ProcessKind.BOTH);
     Path copy = disk.resolve(OfficeDirectory.LINKS_FILE);
-    long writtenAtMillis = Json.decode(Files.readAllBytes(copy), LinkRecord.class).writtenAtMillis();
+    long writtenAtMillis =
+        Json.decode(Files.readAllBytes(copy), LinkRecord.class).writtenAtMillis();
     Waits.waitUntilAsserted(
         () -> assertThat(System.currentTimeMillis()).isGreaterThan(writtenAtMillis + 2000));
     Commands.runCommand("cp", "-a", copy.toString(), getHubDirectory().toString());

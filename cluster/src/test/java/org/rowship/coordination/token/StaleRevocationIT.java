@@ -27,7 +27,8 @@ class StaleRevocationIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-              TestCluster.CHAIN + "depot-2: {id: 4, parent: hub-1}\nbranch: {id: 5, parent: head}\ndepot-3: {id: 6, parent: hub-1, fallbacks: []}",
+              TestCluster.CHAIN
+                  + "depot-2: {id: 4, parent: hub-1}\nbranch: {id: 5, parent: head}\ndepot-3: {id: 6, parent: hub-1, fallbacks: []}",
               "rate: {token: true}\nitem: {}",
               "CREATE TABLE rate (id int PRIMARY KEY, value int DEFAULT 0); CREATE TABLE item (id int PRIMARY KEY, value int)")
           .withSeed(
@@ -124,7 +125,8 @@ class StaleRevocationIT {
     cluster.kill("depot-3", ProcessKind.AGENT);
     cluster.runCommand("office", "retire", "depot-3", "--refuse-late-edits").assertSuccess();
     head.acquire("rate", formatKeys(1, 2));
-    cluster.execute("depot-3", "UPDATE rate SET value = 666 WHERE id = 1; DELETE FROM rate WHERE id = 2");
+    cluster.execute(
+        "depot-3", "UPDATE rate SET value = 666 WHERE id = 1; DELETE FROM rate WHERE id = 2");
     cluster.kill("head", ProcessKind.AGENT);
     cluster.start("hub-1", ProcessKind.AGENT);
     cluster.start("depot-3", ProcessKind.AGENT);

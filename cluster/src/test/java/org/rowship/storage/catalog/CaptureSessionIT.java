@@ -384,6 +384,14 @@ class CaptureSessionIT {
   }
 
   @Test
+  void lastvalIsTheKeyOfNextKeyBeforeAnyWrite() throws Exception {
+    try (Connection application = cluster.connect("head")) {
+      long key = Sql.queryLong(application, "SELECT rowship.next_key()");
+      assertThat(Sql.queryLong(application, "SELECT lastval()")).isEqualTo(key);
+    }
+  }
+
+  @Test
   void lastvalIsTheLastKeyForEachRole() throws Exception {
     String insert = "INSERT INTO item (name) SELECT 'bulk' FROM generate_series(1, %d)";
     try (Connection admin = cluster.connectAsAdmin("head");

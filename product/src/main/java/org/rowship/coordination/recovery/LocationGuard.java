@@ -139,8 +139,7 @@ public final class LocationGuard {
         "DELETE FROM rowship.halt WHERE kind = 'CLONE'; UPDATE rowship.copy_priority SET priority = DEFAULT, location_hash = NULL, location = NULL");
   }
 
-  static Optional<AgentLocation> readRecordedLocation(Connection connection)
-      throws SQLException {
+  static Optional<AgentLocation> readRecordedLocation(Connection connection) throws SQLException {
     return Sql.queryFirst(
         connection,
         "SELECT location::text FROM rowship.copy_priority WHERE location IS NOT NULL",

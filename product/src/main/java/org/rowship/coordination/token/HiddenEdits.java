@@ -83,7 +83,8 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
             table.tableId(),
             keys == null ? null : keys.stream().map(RowKey::image).toArray(byte[][]::new));
     List<Entry> entries = new ArrayList<>();
-    Multimap<RowKey, Change> losersByKey = Multimaps.index(RetirementCheck.omitLateEdits(connection, losers), Change::key);
+    Multimap<RowKey, Change> losersByKey =
+        Multimaps.index(RetirementCheck.omitLateEdits(connection, losers), Change::key);
     for (List<RowKey> batch : Iterables.partition(losersByKey.keySet(), BATCH_KEY_COUNT)) {
       if (keys == null && entries.size() >= JOB_ENTRY_COUNT) {
         break;
