@@ -49,17 +49,17 @@ class LostRetirementIT {
                 "head: {id: 1}\nhub: {id: 2, parent: head}\ndepot: {id: 3, parent: hub}\nstolen: {id: 4, parent: hub}",
                 "item: {}",
                 "CREATE TABLE item (id int PRIMARY KEY, value text)")
-            .withSeed("INSERT INTO item SELECT generate_series(1, 5), 'seed'")
+            .withSeed("INSERT INTO item SELECT generate_series(0, 5), 'seed'")
             .start()) {
       Path disk = cluster.copyDisk("hub");
       cluster.start("hub", ProcessKind.BOTH);
       cluster.kill(DEPOT, ProcessKind.AGENT);
       cluster.kill("stolen", ProcessKind.AGENT);
-      cluster.execute(DEPOT, "UPDATE item SET value = 'member' WHERE id = 1");
+      cluster.execute(DEPOT, "UPDATE item SET value = 'member' WHERE id <= 1");
       cluster.runCommand("office", "retire", DEPOT).assertSuccess();
       cluster.runCommand("office", "retire", "stolen", "--refuse-late-edits").assertSuccess();
       cluster.runCommand("wait").assertSuccess();
-      cluster.execute(DEPOT, "UPDATE item SET value = 'late' WHERE id = 2");
+      cluster.execute(DEPOT, "UPDATE item SET value = 'late' WHERE id IN (0, 2)");
       cluster.execute(DEPOT, "UPDATE item SET value = 'later' WHERE id = 2");
       cluster.execute(DEPOT, "INSERT INTO item VALUES (6, 'late')");
       cluster.execute("stolen", "DELETE FROM item WHERE id > 2; INSERT INTO item VALUES (7)");
@@ -86,15 +86,17 @@ class LostRetirementIT {
       // The depot would hand its late edits to the head office too.
       cluster.kill(DEPOT, ProcessKind.AGENT);
       cluster.start("head", ProcessKind.AGENT);
+      // A snapshot does not show whether a row with two further edits has had a valid one.
+      String firstRows = isLogExpired ? "0 late, 1 member, 2 later" : "0 member, 1 member, 2 seed";
       for (String office : List.of("head", "hub")) {
         cluster.waitUntilValue(
             office,
             "SELECT string_agg(id || ' ' || coalesce(left(value, 9), ''), ', ' ORDER BY id) FROM item",
-            "1 member, 2 seed, 3 seed, 4 seed, 5 seed, 6 late");
+            firstRows + ", 3 seed, 4 seed, 5 seed, 6 late");
         cluster.waitUntilValue(
             office,
             "SELECT string_agg(row_key ->> 'id', ',' ORDER BY row_key) FROM rowship.conflict WHERE state = 'open'",
-            isLogExpired ? "2,3,4,5,7,8" : "2,3,4,5,7");
+            isLogExpired ? "3,4,5,7,8" : "0,2,3,4,5,7");
       }
       assertThat(cluster.readAgentLog("head").contains("has changes of a retired office"))
           .isEqualTo(isLogExpired);

@@ -3,6 +3,7 @@ package org.rowship.core.conflict;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.Stamp;
+import org.rowship.core.version.ChangeId;
 
 /**
  * Decides which edits of one retired office are late, although they arrive at their full rank. An
@@ -43,6 +44,18 @@ public record RetirementRule(long cutoffMicros, boolean refusesLateEdits) {
     boolean isNewKey =
         stored == null
             || (stored.version() == 0 && stored.id().getOfficeId() == change.id().getOfficeId());
-    return isLate(change) && (!isNewKey || refusesLateEdits) && WriterRule.wouldWin(change, stored);
+    return isLate(change)
+        && (!isNewKey || refusesLateEdits)
+        && WriterRule.wouldWin(change, stored)
+        && !mayHideEdits(change, stored);
+  }
+
+  /**
+   * A snapshot has a row's last change without its base. If that has skipped versions, it can be
+   * all that is left of valid edits, which a return to {@code stored} would undo.
+   */
+  private static boolean mayHideEdits(Change change, @Nullable Stamp stored) {
+    return change.base().equals(ChangeId.NONE)
+        && change.stamp().version() > (stored == null ? 0 : stored.version()) + 1;
   }
 }

@@ -6,12 +6,14 @@ import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -34,6 +36,9 @@ public abstract class ApplyDryRun implements LocalJob {
   private static final int MAX_REFUSED_COUNT = 64;
 
   private static final int MAX_REFUSED_BYTES = 4 << 20;
+
+  /** Bounds the predecessors that are kept for the later blocks of one segment. */
+  private static final int MAX_PREDECESSOR_BYTES = 16 << 20;
 
   /** Passes the blocks of one segment, at each call. */
   @FunctionalInterface
@@ -71,6 +76,10 @@ public abstract class ApplyDryRun implements LocalJob {
   private final Map<RowKey, Rejection> rejections = new LinkedHashMap<>();
   private final Set<RowKey> acceptedKeys = new HashSet<>();
 
+  /** The last change of each row that has passed the {@link WriterCheck} in this segment. */
+  private final Map<RowKey, Change> passedChanges = new HashMap<>();
+
+  private long passedBytes;
   private boolean checksOnlyWriters;
 
   /** Makes it apply nothing, and report only the changes that the {@link WriterCheck} rejects. */
@@ -117,20 +126,32 @@ public abstract class ApplyDryRun implements LocalJob {
   protected List<Change> removeWriterViolations(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
     Catalog catalog = transaction.getCatalog();
-    Set<ChangeId> rejectedIds = new HashSet<>();
-    for (Change change : WriterCheck.findRejectedChanges(transaction, changes)) {
-      rejectedIds.add(change.id());
-      recordRejection(
-          transaction,
-          catalog.upgradeChanges(List.of(change)).get(0),
-          WriterCheck.describeViolation(catalog, change));
+    List<Change> rejected = WriterCheck.findRejectedChanges(transaction, changes);
+    Set<ChangeId> rejectedIds = rejected.stream().map(Change::id).collect(Collectors.toSet());
+    Set<RowKey> rejectedKeys = rejected.stream().map(Change::key).collect(Collectors.toSet());
+    for (Change change : changes) {
+      if (rejectedIds.contains(change.id())) {
+        // A segment can have a row's valid edit and then its rejected one.
+        Change passed = passedChanges.get(change.key());
+        recordRejection(
+            transaction,
+            catalog.upgradeChanges(List.of(change)).get(0),
+            WriterCheck.describeViolation(catalog, change),
+            passed == null ? null : catalog.upgradeChanges(List.of(passed)).get(0));
+      } else if (!change.isLink()
+          && (passedBytes < MAX_PREDECESSOR_BYTES || rejectedKeys.contains(change.key()))) {
+        passedChanges.put(change.key(), change);
+        passedBytes += Change.sumByteCounts(List.of(change));
+      }
     }
     return checksOnlyWriters
         ? List.of()
         : changes.stream().filter(change -> !rejectedIds.contains(change.id())).toList();
   }
 
-  private void recordRejection(ApplyTransaction transaction, Change change, String cause)
+  /** {@code passed} is an acceptable earlier change of the row that the table may lack. */
+  private void recordRejection(
+      ApplyTransaction transaction, Change change, String cause, @Nullable Change passed)
       throws SQLException {
     if (acceptedKeys.contains(change.key())) {
       return;
@@ -141,6 +162,9 @@ public abstract class ApplyDryRun implements LocalJob {
             ? earlier.ancestorId()
             : change.base();
     Change winner = readWinner(transaction, change);
+    if (passed != null && (winner == null || passed.stamp().compareTo(winner.stamp()) > 0)) {
+      winner = passed;
+    }
     Rejection rejection =
         new Rejection(
             omitValues(change),
@@ -185,11 +209,18 @@ public abstract class ApplyDryRun implements LocalJob {
    */
   protected void tryChanges(ApplyTransaction transaction, BlockSource source)
       throws SQLException, InterruptedException {
+    clearPassedChanges();
     Attempt applyAll = () -> source.forEachBlock(block -> applyBisecting(transaction, block, null));
     if (runAttempt(transaction, true, applyAll) != null) {
       List<Change> refused = new ArrayList<>();
+      clearPassedChanges();
       source.forEachBlock(block -> applyBisecting(transaction, block, refused));
     }
+  }
+
+  private void clearPassedChanges() {
+    passedChanges.clear();
+    passedBytes = 0;
   }
 
   /** With {@code refused}, the deferred triggers run too, and it collects the rejected changes. */
@@ -208,7 +239,10 @@ public abstract class ApplyDryRun implements LocalJob {
     }
     Change change = changes.get(0);
     recordRejection(
-        transaction, change, String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
+        transaction,
+        change,
+        String.valueOf(failure.getMessage()).lines().findFirst().orElse(""),
+        null);
     if (refused != null) {
       refused.add(change);
       acceptSplitTransaction(transaction, refused);
