@@ -80,5 +80,11 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifi
           CASE WHEN octet_length(attname) > 46 THEN md5(attname) ELSE attname END || '_rowship_not_null'), format(marker, 'not_null')),
       format('NOT NULL on %s.%I', member, attname), is_root AND NOT recorded_names ? ('not null ' || attname), depth
     FROM ancestor JOIN pg_attribute ON attrelid = member AND attname = null_column WHERE attnotnull AND rejecting_name IS NULL
+      -- PostgreSQL refuses DROP NOT NULL for these columns.
+      AND NOT EXISTS (
+        SELECT FROM ancestor top, LATERAL (SELECT top.member UNION SELECT relid FROM pg_partition_tree(top.member)) p (part)
+          JOIN pg_attribute a ON a.attrelid = part AND a.attname = null_column
+        WHERE top.is_root AND (a.attidentity <> '' OR EXISTS (
+          SELECT FROM pg_index WHERE indrelid = part AND (indisreplident OR indisprimary) AND a.attnum = ANY (indkey[:indnkeyatts - 1]))))
   ) c (statement, description, is_direct, depth) ORDER BY depth DESC LIMIT 1;
 $$;
