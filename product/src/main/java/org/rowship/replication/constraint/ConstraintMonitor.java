@@ -82,6 +82,9 @@ public final class ConstraintMonitor {
   /** An evicted row that its table has refused is tried again with each refresh. */
   private boolean retriesRefused = true;
 
+  /** Whether the last pass has left out a row that returns once a check is relaxed. */
+  private boolean hasPendingReturn;
+
   private int failureCount;
   private volatile @Nullable ChannelStatus failure;
 
@@ -183,6 +186,7 @@ public final class ConstraintMonitor {
     catalogs.getApplicationSettings().applyToTransaction(connection);
     // Evictions come first, because they queue checks of their own.
     long startNanos = System.nanoTime();
+    hasPendingReturn = false;
     settleViolations(connection, definitions, ViolationStore.EVICTION, applied);
     long settleNanos = System.nanoTime() - startNanos;
     runChecks(connection, definitions, true);
@@ -192,8 +196,10 @@ public final class ConstraintMonitor {
     AwaitedDependencies.deleteCovered(connection, applied.countByOffice());
     hasWork = new PendingChecks(connection).readLastId() != 0;
     commitIfCurrent(connection, definitions);
-    retriesRefused = false;
-    checkedVersionVector = applied;
+    retriesRefused = hasPendingReturn;
+    if (!hasPendingReturn) {
+      checkedVersionVector = applied;
+    }
     checkedDefinitions = definitions;
     checkedAtNanos = System.nanoTime();
     return settleNanos + checkedAtNanos - startNanos;
@@ -228,11 +234,9 @@ public final class ConstraintMonitor {
       TableConstraints table = definitions.tables().get(tableId);
       if (table != null && cause.equals(ViolationStore.EVICTION)) {
         Evictor evictor = new Evictor(connection, table, DependencyVector.EMPTY);
-        SQLException refusal =
-            evictor.settleEvictions(retriesRefused ? Scope.ALL_WITH_REFUSED : Scope.ALL, applied);
-        if (refusal != null) {
-          constraints.getRelaxer().recordFailure(refusal);
-        }
+        evictor.settleEvictions(retriesRefused ? Scope.ALL_WITH_REFUSED : Scope.ALL, applied);
+        evictor.getRejections().reportFailures(constraints.getRelaxer());
+        hasPendingReturn |= evictor.getRejections().hasPendingReturn();
         if (evictor.mayHaveReinserted()) {
           table.lockOutWriters(connection);
         }

@@ -42,6 +42,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   private final TombstoneStore tombstones;
   private final ViolationStore violations;
   private final PendingChecks checks;
+  private final RejectedReturns rejections;
   private final Set<RowKey> evictedDuplicates = new HashSet<>();
   private final List<RowKey> removedKeys = new ArrayList<>();
 
@@ -57,6 +58,11 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     tombstones = new TombstoneStore(connection, table.schemaVersion());
     violations = new ViolationStore(connection, table.schemaVersion(), ViolationStore.EVICTION);
     checks = new PendingChecks(connection);
+    rejections = new RejectedReturns(connection);
+  }
+
+  RejectedReturns getRejections() {
+    return rejections;
   }
 
   @Override

@@ -103,8 +103,10 @@ final class Reinstater {
         reinstateBisecting(rows, collisionCount + 1);
       } else {
         lastRefusal = e;
-        violations.markRefused(
-            rows.get(0), String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+        if (!evictor.getRejections().recordFailure(e)) {
+          violations.markRefused(
+              rows.get(0), String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+        }
       }
     }
   }
