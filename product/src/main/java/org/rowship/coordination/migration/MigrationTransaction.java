@@ -126,6 +126,29 @@ final class MigrationTransaction {
       FirstCopyGuard.removePolicies(connection, List.of(table));
       RemovedRows.replaceRows(connection, migration, table);
     }
+    List<TableCopy> copies =
+        TriggeredEvictions.runUpdate(
+            connection, catalog, () -> updateSchema(migration, policy, firstRunProof));
+    for (SchemaVersionStep step : migration.steps()) {
+      AddedColumns.correctValues(connection, step);
+    }
+    if (!copies.isEmpty()) {
+      MovedRowGuard.installChecks(connection);
+    }
+    boolean hasRows = LocalState.hasRows(connection);
+    if (!hasRows || !copies.isEmpty()) {
+      MaterializedViews.refreshViews(connection, hasRows);
+    }
+    DiscardedValues.recordDiscardedColumns(connection, migration, catalog);
+    finishChange();
+    MigrationStore.markApplied(connection, migration.version());
+  }
+
+  /** Returns the copies whose rows it has put back. It can run again after a rollback. */
+  private List<TableCopy> updateSchema(
+      Migration migration, ViolationPolicy policy, FirstRunProof firstRunProof)
+      throws SQLException {
+    addedTables.clear();
     TableCopy.Attempt reproduction =
         currentCopies -> reproduceChange(migration, migration.change(), currentCopies);
     List<TableCopy> copies = List.of();
@@ -161,26 +184,21 @@ final class MigrationTransaction {
     } else {
       admitRows(copies, true);
     }
-    for (SchemaVersionStep step : migration.steps()) {
-      AddedColumns.correctValues(connection, step);
-    }
-    if (!copies.isEmpty()) {
-      MovedRowGuard.installChecks(connection);
-    }
-    boolean hasRows = LocalState.hasRows(connection);
-    if (!hasRows || !copies.isEmpty()) {
-      MaterializedViews.refreshViews(connection, hasRows);
-    }
-    DiscardedValues.recordDiscardedColumns(connection, migration, catalog);
-    finishChange();
-    MigrationStore.markApplied(connection, migration.version());
+    return copies;
   }
 
   /** Creates the {@link DeferredConstraints}. {@code policy} is not {@code DEFER}. */
   void createDeferredConstraints(ViolationPolicy policy) throws SQLException {
     if (policy == ViolationPolicy.ADMIT) {
-      admitRows(
-          TableCopy.runOnEmptiedTables(connection, catalog, "", List.of(), copies -> {}), true);
+      TriggeredEvictions.runUpdate(
+          connection,
+          catalog,
+          () -> {
+            List<TableCopy> copies =
+                TableCopy.runOnEmptiedTables(connection, catalog, "", List.of(), unused -> {});
+            admitRows(copies, true);
+            return copies;
+          });
     } else {
       DeferredConstraints.createConstraints(connection);
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.postgresql.util.ServerErrorMessage;
+import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
@@ -62,6 +63,7 @@ final class TableCopy {
   private final String name;
   private final String selectClause;
   private final List<String> constraintIds;
+  private List<RowKey> evictedKeys = List.of();
 
   /** Runs while {@code copies} hold the rows. */
   @FunctionalInterface
@@ -284,9 +286,14 @@ final class TableCopy {
       restoreRows();
     } else if (admission.hasDeferrableIndex() || !tryRestoreRows()) {
       UnaryOperator<String> insertBuilder = readInsertBuilder();
-      runWithoutTriggers(() -> admission.insertRows(insertBuilder));
+      runWithoutTriggers(() -> evictedKeys = admission.insertRows(insertBuilder));
     }
     ShadowConstraints.queueOrphanChecks(connection, id -> id == tableId);
+  }
+
+  /** Returns the rows that {@link #admitRows} has evicted, which no trigger has seen. */
+  List<RowKey> getEvictedKeys() {
+    return evictedKeys;
   }
 
   /** Returns false if rows collide. */

@@ -1,10 +1,16 @@
 package org.rowship.replication.constraint;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
@@ -13,6 +19,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.RelaxedChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.WinnerReader;
 
@@ -51,8 +58,9 @@ public final class DuplicateAdmission {
    *
    * @param insertBuilder returns the statement that inserts the rows into the table that it is
    *     given
+   * @return the keys of the rows that it has evicted, which can include rows of the table
    */
-  public void insertRows(UnaryOperator<String> insertBuilder) throws SQLException {
+  public List<RowKey> insertRows(UnaryOperator<String> insertBuilder) throws SQLException {
     Sql.execute(
         connection,
         """
@@ -83,10 +91,40 @@ public final class DuplicateAdmission {
                 connection,
                 "INSERT INTO %1$s (%2$s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %3$s t WHERE NOT EXISTS (SELECT FROM pg_temp.colliding_row c WHERE c.row_id = t.ctid)"
                     .formatted(schemaVersion.tableName(), columns, STAGED_ROWS)));
-    ApplicationSettings.runUpdate(connection, unused -> evictColliders());
+    List<RowKey> evictedKeys = new ArrayList<>();
+    if (Sql.queryBoolean(connection, "SELECT EXISTS (TABLE pg_temp.colliding_row)")) {
+      Set<RowKey> earlierKeys = readEvictedKeys();
+      ApplicationSettings.runUpdate(connection, unused -> evictColliders());
+      evictedKeys.addAll(Sets.difference(readEvictedKeys(), earlierKeys));
+    }
     Sql.execute(
         connection,
         "DROP VIEW %s; DROP TABLE %s, pg_temp.colliding_row".formatted(ALL_ROWS, STAGED_ROWS));
+    return evictedKeys;
+  }
+
+  /**
+   * Evicts the table's rows with {@code keys}. The {@link ConstraintMonitor} reports them. Needs a
+   * transaction like that of {@link #insertRows}.
+   */
+  public void evictRows(List<RowKey> keys) throws SQLException {
+    Evictor evictor = new Evictor(connection, table, DependencyVector.EMPTY);
+    RowStore rows = new RowStore(connection, schemaVersion);
+    for (List<RowKey> page : Lists.partition(keys, PAGE_ROW_COUNT)) {
+      List<Change> changes =
+          page.stream().map(key -> Change.ofKey(key, schemaVersion.id())).toList();
+      ApplicationSettings.runUpdate(
+          connection, unused -> evictor.evictRows(rows.readStamps(changes, false)));
+    }
+  }
+
+  private Set<RowKey> readEvictedKeys() throws SQLException {
+    Set<RowKey> keys = new HashSet<>();
+    new ViolationStore(connection, schemaVersion, ViolationStore.EVICTION)
+        .forEachPage(
+            ViolationStore.Scope.ADDED,
+            page -> page.forEach(entry -> keys.add(entry.change().key())));
+    return keys;
   }
 
   /** Evicts each colliding row, and then returns those that no row of a higher rank blocks. */

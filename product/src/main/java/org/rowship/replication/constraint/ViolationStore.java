@@ -64,6 +64,8 @@ final class ViolationStore {
   enum Scope {
     /** The unreported ones that this transaction has added. */
     NEW("NOT t.is_reported AND t.detected_at = now()"),
+    /** Like {@link #NEW}, with those that it has also reported. */
+    ADDED("t.detected_at = now()"),
     UNREPORTED("NOT t.is_reported"),
     ALL("true"),
     /** Like {@link #ALL}, and each evicted row that the table has refused is tried again. */
