@@ -22,7 +22,10 @@ public final class SeededTables {
     for (String name : TableInstaller.resolveNames(connection, tables)) {
       if (Sql.queryBoolean(
           connection,
-          "SELECT EXISTS (SELECT FROM rowship.seeded_table WHERE has_generated_keys AND relation IN (SELECT rowship.get_table_tree(?::regclass)))",
+          """
+          SELECT EXISTS (
+            SELECT FROM rowship.generated_value JOIN pg_constraint ON conrelid = relation AND contype = 'p' AND column_number = ANY (conkey)
+            WHERE relation IN (SELECT rowship.get_table_tree(?::regclass)))""",
           name)) {
         throw new IllegalArgumentException(
             "a migration has inserted rows into %s with other keys at each office, so each row would exist once for each office; delete those rows by a migration, add the table, and insert them at one office"
