@@ -28,8 +28,8 @@ BEGIN
   RETURN coalesce(digest, '');
 END $$;
 
--- Returns the application's functions that an object calls, also indirectly. PostgreSQL records no dependencies for a body that is a
--- string, so its calls are found by name, and that name is then part of the digest. A function's own search path is not part of it.
+-- Returns the application's functions, text search configurations and dictionaries that an object calls, also indirectly. PostgreSQL records no dependencies
+-- for a body that is a string, so its calls are found by name, and that name is then part of the digest. A function's own search path is not part of it.
 CREATE OR REPLACE FUNCTION rowship.list_called_functions(caller_class regclass, caller_oid oid)
 RETURNS TABLE (function_name text, definition_digest text)
 LANGUAGE sql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on AS $$
@@ -38,7 +38,12 @@ LANGUAGE sql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp SET jit = off S
     UNION
     SELECT called.* FROM callee, LATERAL (
       SELECT refclassid, refobjid, false FROM pg_depend
-      WHERE (classid, objid) = (class_id, object_id) AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+      WHERE (classid, objid) = (class_id, object_id) AND refclassid = ANY ('{pg_proc,pg_operator,pg_ts_config,pg_ts_dict}'::regclass[])
+      UNION ALL
+      SELECT s.tableoid, s.oid, true FROM pg_proc caller
+        JOIN (SELECT tableoid, oid, cfgname FROM pg_ts_config UNION ALL SELECT tableoid, oid, dictname FROM pg_ts_dict) s (tableoid, oid, name)
+          ON s.oid >= 16384 AND caller.prosrc ~* ('[''."]' || regexp_replace(s.name, '\W', '.', 'g') || '"?''')
+      WHERE (caller.tableoid, caller.oid) = (class_id, object_id)
       UNION ALL
       SELECT p.tableoid, p.oid, true FROM pg_proc caller JOIN pg_proc p ON p.oid >= 16384
         AND CASE WHEN strpos(lower(caller.prosrc), lower(p.proname)) > 0
@@ -50,14 +55,22 @@ LANGUAGE sql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp SET jit = off S
       UNION ALL
       SELECT o.tableoid, o.oid, true FROM pg_proc caller JOIN pg_operator o ON o.oid >= 16384 AND strpos(caller.prosrc, oprname) > 0
       WHERE (caller.tableoid, caller.oid) = (class_id, object_id) OFFSET 0) called)
-  SELECT DISTINCT p.oid::regprocedure::text, md5(ROW(CASE WHEN is_named THEN p.oid::regprocedure END, prolang, probin, proisstrict,
+  SELECT 'function ' || p.oid::regprocedure, md5(ROW(CASE WHEN is_named THEN p.oid::regprocedure END, prolang, probin, proisstrict,
     -- White space counts only in literals, quoted names, comments and other languages.
     CASE WHEN (SELECT lanname FROM pg_language WHERE oid = prolang) IN ('sql', 'plpgsql')
       THEN btrim(regexp_replace(prosrc, $r$('[^']*'|"[^"]*"|\$\w*\$.*|--[^\r\n]*)|\s+$r$, '\1 ', 'g')) ELSE prosrc END,
     regexp_replace(concat(prosqlbody, proargdefaults), ':(location|stmt_location|stmt_len|list_start|list_end|rexpr_list_start|rexpr_list_end) -?\d+', '', 'g'),
     ARRAY(SELECT setting FROM unnest(proconfig) setting WHERE setting !~ '^search_path=' ORDER BY 1))::text)
   FROM callee JOIN pg_proc p ON (p.tableoid, p.oid) = (class_id, object_id)
-  WHERE rowship.is_application_object('pg_proc', p.oid, pronamespace);
+  WHERE rowship.is_application_object('pg_proc', p.oid, pronamespace)
+  UNION
+  SELECT 'text search configuration ' || c.oid::regconfig, md5(ROW(CASE WHEN is_named THEN c.oid::regconfig END, cfgparser, ARRAY(
+    SELECT (maptokentype, dicttemplate, dictinitoption) FROM pg_ts_config_map JOIN pg_ts_dict d ON d.oid = mapdict
+    WHERE mapcfg = c.oid ORDER BY maptokentype, mapseqno))::text)
+  FROM callee JOIN pg_ts_config c ON (c.tableoid, c.oid) = (class_id, object_id) WHERE c.oid >= 16384
+  UNION
+  SELECT 'text search dictionary ' || d.oid::regdictionary, md5(ROW(CASE WHEN is_named THEN d.oid::regdictionary END, dicttemplate, dictinitoption)::text)
+  FROM callee JOIN pg_ts_dict d ON (d.tableoid, d.oid) = (class_id, object_id) WHERE d.oid >= 16384;
 $$;
 
 -- Lists the objects of the tables whose stored values or accepted rows depend on an application's function, once for each function.
@@ -66,7 +79,7 @@ CREATE OR REPLACE FUNCTION rowship.list_function_dependents(table_oids oid[], om
 RETURNS TABLE (id text, description text, function_name text, definition_digest text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   WITH caller AS MATERIALIZED (
-    SELECT DISTINCT classid, objid FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND refobjid >= 16384
+    SELECT DISTINCT classid, objid FROM pg_depend WHERE refclassid = ANY ('{pg_proc,pg_operator,pg_ts_config,pg_ts_dict}'::regclass[]) AND refobjid >= 16384
       AND classid IN ('pg_attrdef'::regclass, 'pg_class'::regclass, 'pg_constraint'::regclass))
   SELECT concat(classid, ' ', id), description, f.* FROM caller, LATERAL (
     SELECT adrelid, concat(adrelid, ' ', adnum), format('the generated column %s.%I', adrelid::regclass, attname)

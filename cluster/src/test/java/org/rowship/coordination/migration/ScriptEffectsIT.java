@@ -3,8 +3,10 @@ package org.rowship.coordination.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Strings;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -30,6 +32,7 @@ final class ScriptEffectsIT {
               rate: {}
               price: {}
               zone: {}
+              article: {}
               '"sales order"': {}""",
               """
               CREATE TYPE stage AS ENUM ('new', 'paid');
@@ -54,6 +57,12 @@ final class ScriptEffectsIT {
               CREATE TABLE zone (id int PRIMARY KEY, size int) PARTITION BY RANGE (id);
               CREATE TABLE zone_default PARTITION OF zone DEFAULT;
               CREATE INDEX ON zone_default (get_half(size));
+              CREATE TEXT SEARCH DICTIONARY plain (TEMPLATE = simple); CREATE TEXT SEARCH CONFIGURATION goods (COPY = simple);
+              ALTER TEXT SEARCH CONFIGURATION goods ALTER MAPPING FOR asciiword WITH plain;
+              CREATE TEXT SEARCH CONFIGURATION titles (COPY = simple);
+              CREATE FUNCTION parse_title(text) RETURNS tsvector IMMUTABLE LANGUAGE sql AS $$ SELECT to_tsvector('public.titles', $1) $$;
+              CREATE TABLE article (id bigint PRIMARY KEY, name text, words tsvector GENERATED ALWAYS AS (to_tsvector('goods', name)) STORED);
+              CREATE INDEX article_title ON article USING gin (parse_title(name));
               CREATE PROCEDURE add_numbering() LANGUAGE plpgsql AS $$ BEGIN
                 CREATE SEQUENCE invoice_number; ALTER TABLE invoice ADD number int; ALTER TABLE invoice ALTER number SET DEFAULT nextval('invoice_number');
               END $$;
@@ -94,6 +103,9 @@ final class ScriptEffectsIT {
           ALTER TABLE invoice ALTER weight TYPE numeric(10, 1); ALTER TABLE invoice ALTER weight TYPE numeric(14, 3) | numeric(10,3) to numeric(10,1) to numeric(14,3)
           DO 'BEGIN ALTER TABLE invoice ALTER weight TYPE int; ALTER TABLE invoice ALTER weight TYPE numeric(10, 3); END' | in one statement
           ALTER TABLE invoice ALTER count TYPE numeric(14, 2); ALTER TABLE invoice ALTER count TYPE numeric | in one statement
+          ALTER TEXT SEARCH CONFIGURATION goods ALTER MAPPING FOR word WITH english_stem | configuration public.goods, which the generated column public.article.words calls
+          ALTER TEXT SEARCH DICTIONARY plain (STOPWORDS = english) | the generated column public.article.words
+          ALTER TEXT SEARCH CONFIGURATION titles DROP MAPPING FOR email | the index public.article_title
           CALL add_numbering() | invoice_number
           CREATE SEQUENCE order_number; ALTER TABLE "sales order" ADD number int; ALTER TABLE "sales order" ALTER number SET DEFAULT nextval('order_number') | order_number
           CREATE FUNCTION add_cent(numeric) RETURNS numeric IMMUTABLE RETURN $1; CREATE FUNCTION g(int) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT public.add_cent($1)'; ALTER TABLE invoice ADD g numeric GENERATED ALWAYS AS (g(count)) STORED; CREATE FUNCTION add_cent(int) RETURNS numeric IMMUTABLE RETURN 1 | function public.add_cent(integer)
@@ -172,6 +184,8 @@ final class ScriptEffectsIT {
             CREATE OPERATOR * (LEFTARG = stage, RIGHTARG = int, FUNCTION = scale_stage);
             ALTER FUNCTION add_tax SET search_path = public;
             ALTER FUNCTION fold_code RENAME TO fold_text;
+            ALTER TEXT SEARCH CONFIGURATION goods ALTER MAPPING FOR asciiword WITH plain; ALTER TEXT SEARCH DICTIONARY plain RENAME TO basic;
+            ALTER TEXT SEARCH CONFIGURATION titles DROP MAPPING FOR email; REINDEX INDEX article_title;
             CREATE OR REPLACE FUNCTION get_prefix(text) RETURNS text IMMUTABLE RETURN left($1, 2);
             REINDEX INDEX rate_prefix;
             ALTER TABLE invoice ALTER note TYPE text; ALTER TABLE invoice ALTER note TYPE varchar(7);
@@ -240,6 +254,36 @@ final class ScriptEffectsIT {
     cluster.runCommand("table", "add", table).assertFailure("once for each office");
     issueScript(deletion);
     cluster.runCommand("table", "add", table).assertSuccess();
+  }
+
+  @Test
+  void refusesToAddATableUntilEachSeedRowWithAGeneratedKeyIsDeleted() throws Exception {
+    issueScript(
+        """
+        CREATE TABLE vehicle (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), name text);
+        INSERT INTO vehicle VALUES (DEFAULT, 'van'), (DEFAULT, 'truck'), ('a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', 'ship')""");
+    issueScript("DELETE FROM vehicle WHERE name = 'van'");
+    cluster.runCommand("table", "add", "vehicle").assertFailure("once for each office");
+    issueScript("DELETE FROM vehicle WHERE name = 'truck'");
+    issueScript("UPDATE vehicle SET name = 'barge'");
+    cluster.runCommand("table", "add", "vehicle").assertSuccess();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          berth | | ADD id uuid PRIMARY KEY DEFAULT gen_random_uuid()
+          quay | , id uuid DEFAULT gen_random_uuid() | ADD PRIMARY KEY (id)
+          """)
+  void refusesToAddATableWhoseSeedRowsGotTheirKeysLater(
+      String table, @Nullable String column, String clause) throws Exception {
+    issueScript(
+        "CREATE TABLE %s (name text %s); INSERT INTO %1$s VALUES ('a')"
+            .formatted(table, Strings.nullToEmpty(column)));
+    issueScript("ALTER TABLE %s %s".formatted(table, clause));
+    cluster.runCommand("table", "add", table).assertFailure("once for each office");
   }
 
   @Test

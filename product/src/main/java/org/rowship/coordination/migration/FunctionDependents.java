@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
 
 /**
- * Refuses a script that changes a function under a generated column, an index, a check or a
- * partition key of a replicated table. PostgreSQL does not evaluate those again, so a row's values
- * and its validity would depend on whether it reached an office before or after the migration.
+ * Refuses a script that changes a function, a text search configuration or a dictionary under a
+ * generated column, an index, a check or a partition key of a replicated table. PostgreSQL does not
+ * evaluate those again, so a row's values and its validity would depend on whether it reached an
+ * office before or after the migration.
  */
 final class FunctionDependents {
   private final Connection connection;
@@ -46,7 +47,7 @@ final class FunctionDependents {
       String changedName = findChangedFunction(first, current);
       if (changedName != null) {
         throw new IllegalArgumentException(
-            "the migration changes the function %s, which %s calls, so a row's values or its validity would differ between offices; in this migration, drop that object, change the function, and create the object again, or give the new function another name"
+            "the migration changes the %s, which %s calls, so a row's values or its validity would differ between offices; in this migration, drop that object, make the change, and create the object again, or give the new definition another name"
                 .formatted(changedName, dependent.description()));
       }
     }
