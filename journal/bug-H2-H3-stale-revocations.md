@@ -29,5 +29,9 @@ in nearly every run, so that office's own changes made the row current. The toke
 
 **Cost.** With an offline office, revocations start 5 s after a retirement or an agent's start. A blocked channel of the retired office delays them until it is unblocked.
 
+**After a restore or a promotion.** A tester found that the edit stayed a loser if the head office had received its own revocation from a neighbor, because `rowship.revoked_row` is local.
+Without a record, the head office now restores the edit if the row's last edit precedes the retirement (`predatesRetirement`). A wrong clock can defeat that comparison, so the replaced row
+stays an open conflict. A first version accepted only the next revocation's epoch, which missed the promotion, because that revokes the old head office's tokens too. Recording each revocation as it is applied was rejected: a snapshot bypasses that, and a relay of format 3 makes an edit look like a revocation. `RestoredRevocationIT` shows it.
+
 **What remains.** A holder other than the head office cannot tell whether its granted row was edited after the revocation. If the retired office has edited it later and more often, behind an unreachable hub,
 its edit wins, and the other one is an open conflict. Late edits, which a retired office delivers itself, still lose to a revocation.

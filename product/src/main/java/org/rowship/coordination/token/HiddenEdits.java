@@ -47,6 +47,7 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
   enum Cause {
     STALE_TRANSFER,
     STALE_REVOCATION,
+    /** A stale revocation of which this office has no record. */
     STALE_GRANT,
     EMPTY_TOKEN
   }
@@ -106,9 +107,11 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
         }
       }
       Set<ChangeId> hiddenIds = Set.copyOf(RevokedRows.findRecordedIds(connection, revoked));
+      Map<Integer, Long> retirementTimes =
+          revoked.isEmpty() ? Map.of() : RevokedRows.readRetirementTimes(connection);
       for (Change winner : winners) {
         losersByKey.get(winner.key()).stream()
-            .map(loser -> findEntry(winner, loser, hiddenIds.contains(loser.id())))
+            .map(loser -> findEntry(winner, loser, hiddenIds.contains(loser.id()), retirementTimes))
             .flatMap(Optional::stream)
             .max(Comparator.comparing(entry -> entry.edit().stamp()))
             .ifPresent(entries::add);
@@ -119,12 +122,19 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
 
   /** {@code isHiddenByRevocation} is whether {@link RevokedRows} shows that for {@code loser}. */
   private static Optional<Entry> findEntry(
-      Change winner, Change loser, boolean isHiddenByRevocation) {
+      Change winner,
+      Change loser,
+      boolean isHiddenByRevocation,
+      Map<Integer, Long> retirementTimes) {
     Stamp transfer = winner.stamp();
     if (isHiddenByRevocation) {
       return Optional.of(new Entry(transfer, loser, Cause.STALE_REVOCATION));
     } else if (StaleRevocation.outranksEdit(transfer, loser.stamp())
-        && StaleRevocation.grantsOlderRow(transfer, loser.stamp())) {
+        && (StaleRevocation.grantsOlderRow(transfer, loser.stamp())
+            || StaleRevocation.predatesRetirement(
+                transfer,
+                loser.stamp(),
+                retirementTimes.getOrDefault(loser.id().getOfficeId(), Long.MIN_VALUE)))) {
       return Optional.of(new Entry(transfer, loser, Cause.STALE_GRANT));
     } else if (EmptyToken.hidesRow(winner, loser)) {
       return Optional.of(new Entry(transfer, loser, Cause.EMPTY_TOKEN));

@@ -40,6 +40,15 @@ public final class StaleRevocation {
         && winner.editedAtMicros() < loser.editedAtMicros();
   }
 
+  /**
+   * Returns whether the last edit of {@code winner} precedes both {@code loser} and the retirement
+   * of its office. This decides at a head office that was restored, rebuilt or promoted since, and
+   * so has no record of the revoked stamps. A promotion revokes the token a second time.
+   */
+  public static boolean predatesRetirement(Stamp winner, Stamp loser, long retiredAtMicros) {
+    return winner.editedAtMicros() < Math.min(retiredAtMicros, loser.editedAtMicros());
+  }
+
   /** Returns the epoch in which the author of an edit or a release had the token. */
   private static long getHeldEpoch(Stamp stamp) {
     return stamp.tokenEpoch() - (isTransfer(stamp) ? 1 : 0);

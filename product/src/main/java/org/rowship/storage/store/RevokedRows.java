@@ -2,7 +2,9 @@ package org.rowship.storage.store;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.version.ChangeId;
@@ -56,6 +58,24 @@ public final class RevokedRows {
             .formatted(relation.toSql(), CONDITION.formatted(getStampDigest(0, 0))),
         row -> changes.get(row.getInt(1)).id(),
         relation.getParameters());
+  }
+
+  /**
+   * Returns the time of each office's retirement, like a stamp's edit time. It is empty except at
+   * the head office, which alone resolves revocations.
+   */
+  public static Map<Integer, Long> readRetirementTimes(Connection connection) throws SQLException {
+    Map<Integer, Long> microsByOfficeId = new HashMap<>();
+    Sql.forEachRow(
+        connection,
+        """
+        SELECT office_id, int8(extract(epoch FROM min(_edited_at) - timestamptz '2000-01-01 UTC') * 1e6) FROM rowship.office_move
+        WHERE new_parent_id = 0 AND old_parent_id <> 0
+          AND EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0)
+        GROUP BY office_id
+        """,
+        row -> microsByOfficeId.put(row.getInt(1), row.getLong(2)));
+    return microsByOfficeId;
   }
 
   /** Returns the SQL condition that the conflict entry {@code e} repeats a recorded edit. */
