@@ -8,7 +8,17 @@
 
 **Fix.** A migration checks those too, so it needs the sequence's declaration.
 
-**Still open.** A sequence that a local table owns stays local, even if it is declared `ranged`. The obvious change is to list it among the possible uses of each replicated table. By reading, that breaks
-`table remove` and `uninstall`: they keep a sequence's range while another table may use it, and `head_sequence` keeps the modes of removed tables. It needs a separate record of declared modes.
-
 **Test.** `SequenceRangeIT.migrationNeedsADeclarationForTheSequenceOfANewTrigger`.
+
+## The declaration of a local table's sequence
+
+**Found by** the tester of the documented limits. `COMMENT ... 'rowship: ranged'` did nothing if a local table owned the sequence, so both offices drew 1.
+
+**Fix.** Such a sequence counts as a possible source of each replicated key. The obvious change, to do so for each sequence with a known mode, would have kept the range of each removed
+table, because `head_sequence` keeps inferred modes. It now records whether a mode was declared. A declared sequence keeps its range at `table remove`, since another table may get its
+values. `uninstall` ignores declarations. A narrow column of the local table is an obstacle, and an upgrade leaves such a sequence as it is.
+
+**Still open.** Without a declaration, nothing can be decided from the catalog: `ticket (id bigserial)` beside `item (id bigint)` looks like a local audit table beside a natural key.
+Refusing each such pair would refuse nearly each schema that has a local table.
+
+**Test.** `SequenceRangeIT.declaredSequenceOfALocalTableGetsARangeAndKeepsItAfterARemoval`. **Cost.** Not measured.

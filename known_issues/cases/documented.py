@@ -42,10 +42,6 @@ def run_keys_from_ticket_table(tables, declaration_sql=""):
         return "both rows are in the table"
 
 
-add_case("declared_local_sequence_ignored", "They differ if that sequence is declared `ranged`, as the manual advises.",
-         run_keys_from_ticket_table, ["item"], "COMMENT ON SEQUENCE ticket_id_seq IS 'rowship: ranged';")
-
-
 def run_join(join_sql):
     schema = "CREATE TABLE dock (dock_id bigint PRIMARY KEY, name text); CREATE TABLE visit (visit_id bigint PRIMARY KEY, dock_id bigint);"
     with SmallCluster((HEAD,), schema, ["dock", "visit"]) as cluster:

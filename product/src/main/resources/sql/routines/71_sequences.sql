@@ -26,6 +26,10 @@ CREATE OR REPLACE FUNCTION rowship.get_declared_mode(sequence regclass) RETURNS 
 RETURN (SELECT substring(description FROM 'rowship: (local|ranged|default-only|32-bit)') FROM pg_description
   WHERE (objoid, classoid, objsubid) = (sequence::oid, 'pg_class'::regclass, 0));
 
+-- A declaration at this office overrides that of the head office.
+CREATE OR REPLACE FUNCTION rowship.is_declared_ranged(sequence regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp
+RETURN coalesce(rowship.get_declared_mode(sequence), (SELECT mode FROM rowship.head_sequence WHERE name = sequence::text AND is_declared), '') = 'ranged';
+
 -- Django's loaddata calls setval on the sequence that a key owns, and Django never calls nextval.
 CREATE OR REPLACE FUNCTION rowship.is_django_sequence(sequence regclass) RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM pg_sequence JOIN pg_class s ON s.oid = seqrelid
@@ -137,10 +141,14 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
     UNION ALL
     SELECT sequence, relation, attname, true, CASE WHEN is_unbounded THEN 'ranged' END FROM conventional JOIN candidate USING (sequence)
     WHERE is_replicated AND sequence NOT IN (TABLE shared)),
-  unbound AS MATERIALIZED (SELECT * FROM candidate WHERE sequence NOT IN (SELECT sequence FROM bound)),
+  -- A local table's sequence feeds other tables only if it is declared.
+  unbound AS MATERIALIZED (
+    SELECT *, CASE WHEN NOT is_linked THEN true WHEN known_mode = 'ranged' THEN rowship.is_declared_ranged(sequence) AND sequence NOT IN (
+      SELECT sequence FROM link WHERE coalesce(pg_partition_root(relation), relation) IN (SELECT relation FROM rowship.replicated_table)) END AS is_free
+    FROM candidate WHERE sequence NOT IN (SELECT sequence FROM bound)),
   possible (sequence, relation, column_name, holds_range) AS (
     SELECT sequence, relation, attname, type = 'int8'::regtype FROM unbound, unique_column JOIN pg_type t ON t.oid = type
-    WHERE NOT is_linked AND is_replicated AND NOT is_reference AND typcategory IN ('N', 'S') AND CASE
+    WHERE is_free AND is_replicated AND NOT is_reference AND typcategory IN ('N', 'S') AND CASE
       WHEN known_mode IS NOT NULL THEN true
       WHEN sequence IN (TABLE shared) THEN (sequence, relation, attname) IN (SELECT sequence, relation, attname FROM conventional)
       ELSE sequence NOT IN (SELECT sequence FROM conventional) AND (NOT has_default OR starts_with(name, table_name || '_')) END
@@ -183,6 +191,8 @@ RETURNS TABLE (relation regclass, column_name name, source text) LANGUAGE sql ST
     SELECT rowship.get_column_root(tables, attrelid, attname), attname, NULL::text COLLATE "C" FROM (
       SELECT attrelid, attname FROM unnest(tables) t, rowship.get_unique_serial_columns(t)
       UNION SELECT relation, column_name FROM assigned WHERE is_bound
+      UNION SELECT attrelid, attname FROM assigned JOIN pg_depend ON (classid, objid, deptype) = ('pg_class'::regclass, sequence, 'i')
+        JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) WHERE NOT is_bound
       UNION SELECT attrelid, attname FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
         JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
         WHERE refobjid IN (SELECT sequence FROM assigned) OR refobjid IN ('rowship.next_key'::regproc, to_regproc('rowship.draw_key')) AND adrelid = ANY (tables)

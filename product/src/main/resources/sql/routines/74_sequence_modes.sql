@@ -55,14 +55,18 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
     SELECT sequence, seqmin, relations, rowship.get_current_mode(sequence) AS current_mode, CASE
       WHEN use.mode = 'ranged' OR use.mode <> 'local' AND relations IS NOT NULL THEN use.mode
       WHEN rowship.has_office_range(s) THEN 'ranged'
-      WHEN rowship.get_declared_mode(sequence) = 'ranged' AND sequence NOT IN (SELECT sequence FROM rowship.list_sequence_links()) THEN 'ranged' END AS mode
+      WHEN use.mode IS NULL AND rowship.is_declared_ranged(sequence) AND sequence NOT IN (SELECT sequence FROM rowship.list_sequence_links()
+        WHERE tables = '{}' OR coalesce(pg_partition_root(relation), relation) IN (SELECT relation FROM rowship.replicated_table)) THEN 'ranged' END AS mode
     FROM rowship.list_application_sequences() JOIN pg_sequence s ON seqrelid = sequence JOIN pg_class c ON c.oid = seqrelid LEFT JOIN use USING (sequence)
     WHERE pg_has_role(relowner, 'USAGE'))
   SELECT sequence, mode FROM target
   WHERE mode IS NOT NULL AND (mode IS DISTINCT FROM current_mode
       -- A sequence from a schema dump gives its first value whatever its increment.
       OR CASE WHEN mode = 'ranged' THEN seqmin <> rowship.get_range_start() ELSE pg_sequence_last_value(sequence) IS NULL END)
-    AND (current_mode = 'ranged' OR NOT (SELECT rowship.has_narrow_keys(tables)) OR NOT rowship.has_narrow_keys(relations));
+    AND (current_mode = 'ranged' OR NOT (SELECT rowship.has_narrow_keys(tables)) OR NOT rowship.has_narrow_keys(relations))
+    AND CASE WHEN current_mode = 'ranged' OR relations IS NOT NULL THEN true ELSE sequence NOT IN (
+      SELECT sequence FROM rowship.list_sequence_links() JOIN pg_attribute ON (attrelid, attnum) = (relation, column_number)
+      WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)) END;
 $$;
 
 CREATE OR REPLACE FUNCTION rowship.assign_sequence_modes(tables regclass[]) RETURNS void
@@ -74,14 +78,15 @@ END $$;
 -- Returns what another office needs to treat the sequences of the replicated tables alike.
 CREATE OR REPLACE FUNCTION rowship.export_sequence_modes() RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT coalesce(jsonb_agg(exported), '[]') FROM (
-    SELECT DISTINCT sequence::text AS name, mode, last_value AS original_value
-    FROM rowship.get_sequence_uses(rowship.list_root_tables()) LEFT JOIN rowship.original_sequence o ON o.name = sequence::text
+    SELECT sequence::text AS name, mode, last_value AS original_value, rowship.is_declared_ranged(sequence) AS is_declared
+    FROM (SELECT sequence, mode FROM rowship.get_sequence_uses(rowship.list_root_tables())
+      UNION SELECT sequence, 'ranged' FROM rowship.list_application_sequences() WHERE rowship.is_declared_ranged(sequence)) use LEFT JOIN rowship.original_sequence o ON o.name = sequence::text
     WHERE mode IS NOT NULL) exported;
 $$;
 
 CREATE OR REPLACE FUNCTION rowship.import_sequence_modes(exported jsonb) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  INSERT INTO rowship.head_sequence SELECT * FROM jsonb_to_recordset(exported) s (name text, mode text)
-  ON CONFLICT (name) DO UPDATE SET mode = excluded.mode;
+  INSERT INTO rowship.head_sequence SELECT name, mode, is_declared IS TRUE FROM jsonb_to_recordset(exported) s (name text, mode text, is_declared boolean)
+  ON CONFLICT (name) DO UPDATE SET mode = excluded.mode, is_declared = excluded.is_declared;
   SELECT rowship.record_original_value(name, original_value) FROM jsonb_to_recordset(exported) s (name text, original_value bigint)
   WHERE original_value IS NOT NULL;
 $$;

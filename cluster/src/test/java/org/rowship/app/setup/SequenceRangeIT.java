@@ -334,6 +334,24 @@ final class SequenceRangeIT {
   }
 
   @Test
+  void declaredSequenceOfALocalTableGetsARangeAndKeepsItAfterARemoval() throws Exception {
+    applyMigration(
+        "CREATE TABLE pass (id serial PRIMARY KEY); CREATE TABLE visit (id bigint PRIMARY KEY)");
+    String declaration = "COMMENT ON SEQUENCE pass_id_seq IS 'rowship: ranged'";
+    cluster.applyMigration(declaration, "--assume-current").assertFailure("public.pass");
+    applyMigration("ALTER TABLE pass ALTER id TYPE bigint");
+    cluster.execute("head", declaration);
+    addTables("visit");
+    assertRanges("pass_id_seq");
+
+    addTables("pass");
+    cluster.runCommand("table", "remove", "pass").assertSuccess();
+    cluster.waitUntilConverged();
+    assertRanges("pass_id_seq");
+    applyMigration("DROP TABLE pass");
+  }
+
+  @Test
   void tableAddSendsTheDeclarationsOfTheHeadOffice() throws Exception {
     applyMigration(
         """

@@ -17,6 +17,7 @@ import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.DefaultPrivileges;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.SerialColumns;
 import org.rowship.storage.catalog.StampColumns;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
@@ -125,8 +126,9 @@ public final class Uninstaller {
     FirstCopyGuard.removePolicies(connection);
     for (Table table : tables) {
       new StagedRowRemoval(connection, table, 0).removeRows(catalog, true);
-      TableRemover.removeTable(connection, table);
+      TableRemover.removeTable(connection, table, false);
     }
+    SerialColumns.grantDrawnSequences(connection);
     String setAsideTable = exportLoggedRows();
     Sql.execute(connection, Sql.readScript("uninstall.sql"));
     // Dropping a slot cannot be rolled back. The agent replaces a missing one.

@@ -540,7 +540,7 @@ final class MigrationTransaction {
       DiscardedLosers.saveRows(connection, version, table);
       FirstCopyGuard.removePolicies(connection, List.of(table));
       RemovedRows.removeStagedRows(connection, catalog, table, version);
-      TableRemover.removeTable(connection, table);
+      TableRemover.removeTable(connection, table, true);
     }
     SchemaChange.Drain drain = change.drain();
     if (drain != null) {

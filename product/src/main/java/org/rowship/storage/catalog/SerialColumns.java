@@ -38,7 +38,7 @@ public final class SerialColumns {
   private static final String IS_SEQUENCE_SHARED =
       """
       SELECT EXISTS (SELECT FROM rowship.get_sequence_uses(array_remove(rowship.list_root_tables(), ?::regclass))
-        WHERE sequence = ?::regclass AND mode <> 'local')
+        WHERE sequence = ?::regclass AND mode <> 'local') OR ? AND rowship.is_declared_ranged(?::regclass)
       """;
 
   private static final String MODE_REMOVAL =
@@ -101,6 +101,14 @@ public final class SerialColumns {
         LATERAL (SELECT c.relacl UNION ALL SELECT attacl FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped) a (acl), aclexplode(nullif(acl, '{}'))
       WHERE privilege_type = 'INSERT' AND pg_has_role(s.relowner, 'USAGE')
         AND NOT has_sequence_privilege(CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END, s.oid, 'USAGE, UPDATE')
+      """;
+
+  private static final String DRAWN_SEQUENCES =
+      """
+      SELECT adrelid::regclass::text, seqrelid::regclass::text
+      FROM pg_depend f JOIN pg_attrdef d ON (f.classid, f.objid) = (d.tableoid, d.oid)
+        JOIN pg_depend s ON (s.classid, s.objid, s.refclassid) = (f.classid, f.objid, 'pg_class'::regclass) JOIN pg_sequence ON seqrelid = s.refobjid
+      WHERE f.refclassid = 'pg_proc'::regclass AND f.refobjid = 'rowship.draw_key'::regproc
       """;
 
   private static final String SET_ALWAYS = "SET GENERATED ALWAYS";
@@ -169,9 +177,11 @@ public final class SerialColumns {
 
   /**
    * Each restored sequence continues above its values from before the set-up. One that feeds
-   * another replicated table keeps its mode.
+   * another replicated table keeps its mode. With {@code keepsDeclaredRanges}, so does one that is
+   * declared {@code ranged}.
    */
-  static void restoreColumns(Connection connection, String table) throws SQLException {
+  static void restoreColumns(Connection connection, String table, boolean keepsDeclaredRanges)
+      throws SQLException {
     List<AdaptedColumn> columns =
         Sql.query(
             connection,
@@ -185,11 +195,21 @@ public final class SerialColumns {
       if (column.restoreAction().equals(SET_ALWAYS)) {
         alterColumn(connection, table, column.name(), SET_ALWAYS);
       } else if (sequence != null
-          && Sql.queryBoolean(connection, IS_SEQUENCE_SHARED, table, sequence)) {
+          && Sql.queryBoolean(
+              connection, IS_SEQUENCE_SHARED, table, sequence, keepsDeclaredRanges, sequence)) {
         setKeyDefault(connection, table, column.name(), sequence);
       } else {
         restoreKey(connection, table, column);
       }
+    }
+  }
+
+  /** Prepares the local tables whose defaults {@code uninstall.sql} changes to {@code nextval}. */
+  public static void grantDrawnSequences(Connection connection) throws SQLException {
+    for (List<String> link :
+        Sql.query(
+            connection, DRAWN_SEQUENCES, row -> List.of(row.getString(1), row.getString(2)))) {
+      Sql.executeGenerated(connection, SEQUENCE_GRANTS, link.get(0), link.get(1));
     }
   }
 

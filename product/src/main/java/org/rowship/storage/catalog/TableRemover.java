@@ -31,9 +31,10 @@ public final class TableRemover {
 
   private TableRemover() {}
 
-  public static void removeTable(Connection connection, Table table) throws SQLException {
+  public static void removeTable(Connection connection, Table table, boolean keepsDeclaredRanges)
+      throws SQLException {
     RelaxedChecks.restoreChecks(connection, table.id());
-    SerialColumns.restoreColumns(connection, table.name());
+    SerialColumns.restoreColumns(connection, table.name(), keepsDeclaredRanges);
     Sql.executeGenerated(connection, CLEANUP_STATEMENTS, table.id());
     dropStampColumns(connection, table.name());
     Sql.call(connection, "SELECT rowship.validate_foreign_keys(?::regclass)", table.name());
