@@ -212,30 +212,6 @@ add_case("clock_step_with_paused_agent", "`acquire_token` times out although the
 add_case("clock_step_with_paused_agent_control", "It times out while the agent runs.", run_clock_step, "running", build_acquire_sql("item", 1, 20))
 
 
-def run_deferred_trigger_after_resolution(constraint_name):
-    schema = ITEM_SCHEMA + OTHER_SCHEMA + """
-        CREATE FUNCTION clear_other_items() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM public.other_item; RETURN NULL; END';
-        CREATE CONSTRAINT TRIGGER clear_other_items AFTER UPDATE ON item INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.value = 'loser')
-            EXECUTE FUNCTION clear_other_items();"""
-    with SmallCluster(TWO_OFFICES, schema, ["item", "other_item"], build_seed_sql(1)) as cluster:
-        stop_agents(cluster, HUB_A)
-        update_items(cluster, HUB_A, "loser", [1])
-        update_items(cluster, HEAD, "winner", [1])
-        cluster.run_sql(HEAD, "INSERT INTO other_item VALUES (1, 'row of the winner')")
-        start_agents(cluster, HUB_A)
-        require_condition(lambda: cluster.get_value(HEAD, "SELECT count(*) FROM rowship.conflict"), "the conflict at head")
-        cluster.try_sql(HEAD, "BEGIN; SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict; "
-                              f"SET CONSTRAINTS {constraint_name} IMMEDIATE; COMMIT")
-        cluster.assert_converged()
-        cluster.assert_rows("SELECT (SELECT count(*) FROM other_item) + count(*) FROM rowship.conflict c WHERE c::text LIKE '%row of the winner%'", [(1,)])
-        return "the row of the winner is kept"
-
-
-add_case("named_deferred_trigger_unlogged", "A row that a kept loser's deferred trigger deletes is logged, also if that is fired by name.",
-         run_deferred_trigger_after_resolution, "clear_other_items")
-add_case("named_deferred_trigger_unlogged_control", "It is logged after SET CONSTRAINTS ALL.", run_deferred_trigger_after_resolution, "ALL")
-
-
 def run_child_inserts_and_parent_saves(tables):
     schema = ITEM_SCHEMA + """CREATE TABLE customer (id bigint PRIMARY KEY, code text UNIQUE, order_count int);
         CREATE TABLE purchase (id bigint PRIMARY KEY, customer_id bigint REFERENCES customer);"""

@@ -1,5 +1,5 @@
 -- Logs the rows that a resolution replaces through cascades, collisions and triggers, whether or not its caller may read them.
-IF current_setting('rowship.resolving_conflict', true) <> '' THEN
+IF current_setting('rowship.resolving_conflict', true) <> '' OR current_setting('rowship.deferred_conflict', true) <> '' THEN
   DECLARE
     resolution rowship.replaced_row_log := rowship.get_running_resolution();
   BEGIN

@@ -5,10 +5,31 @@
 CREATE OR REPLACE FUNCTION rowship.set_resolving_conflict(conflict_id bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  IF conflict_id IS NOT NULL THEN
+    -- The caller can have made all constraints immediate, and deferred some of its own again.
+    SET CONSTRAINTS rowship.fire_deferred_marker DEFERRED;
+    PERFORM set_config('rowship.deferred_conflict', conflict_id::text, true);
+  END IF;
   INSERT INTO rowship.deferred_marker SELECT NULL::bigint WHERE current_setting('rowship.resolving_conflict', true) <> '';
   INSERT INTO rowship.deferred_marker SELECT $1 WHERE $1 IS NOT NULL;
   PERFORM set_config('rowship.resolving_conflict', concat(conflict_id), true);
 END $$;
+
+-- SET CONSTRAINTS fires named triggers without the markers. Their writes count for the last conflict whose markers are pending.
+-- Returns the conflict for which the running capture trigger must log its rows, or null.
+CREATE OR REPLACE FUNCTION rowship.find_resolving_conflict() RETURNS bigint LANGUAGE plpgsql SET standard_conforming_strings = on AS $$
+DECLARE
+  call_stack text;
+BEGIN
+  IF current_setting('rowship.resolving_conflict', true) <> '' THEN
+    RETURN current_setting('rowship.resolving_conflict');
+  ELSIF pg_trigger_depth() < 2 THEN
+    RETURN NULL;
+  END IF;
+  GET DIAGNOSTICS call_stack = PG_CONTEXT;
+  RETURN CASE WHEN concat_ws(' ', call_stack, current_query()) ~* '\mset\s+constraints\M(?!\s+all\M)' THEN current_setting('rowship.deferred_conflict') END;
+END $$;
+REVOKE ALL ON FUNCTION rowship.find_resolving_conflict FROM PUBLIC;
 
 -- The enclosed triggers can queue further ones, so each marker queues a successor. The end marker deletes both successors
 -- if nothing was written between them, which their command IDs show. A marker that fires inside the insert of its
@@ -31,7 +52,7 @@ BEGIN
     END IF;
   END IF;
   IF NEW.conflict_id IS NULL THEN
-    PERFORM set_config('rowship.start_marker', '', true);
+    PERFORM set_config('rowship.start_marker', '', true), set_config('rowship.deferred_conflict', '', true);
   END IF;
   PERFORM set_config('rowship.resolving_conflict', concat(NEW.conflict_id), true);
   RETURN NULL;

@@ -61,7 +61,7 @@ END $$;
 -- Returns the winner that this transaction has logged for that conflict, with the last row_index so far, or null.
 CREATE OR REPLACE FUNCTION rowship.get_running_resolution() RETURNS rowship.replaced_row_log LANGUAGE plpgsql AS $$
 DECLARE
-  resolving_id bigint := current_setting('rowship.resolving_conflict');
+  resolving_id bigint := rowship.find_resolving_conflict();
   winner rowship.replaced_row_log;
 BEGIN
   SELECT * INTO winner FROM rowship.replaced_row_log p

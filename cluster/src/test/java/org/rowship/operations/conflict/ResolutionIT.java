@@ -111,7 +111,7 @@ class ResolutionIT {
         cluster,
         """
         SELECT string_agg(r #>> '{row,id}', ' ' ORDER BY r #> '{row,id}') FROM rowship.conflict, jsonb_array_elements(other_replaced_rows) r
-        WHERE table_name = 'batch' GROUP BY row_key ORDER BY row_key
+        WHERE table_name = 'batch' AND row_key -> 'id' < '100' GROUP BY row_key ORDER BY row_key
         """,
         "10 11 12",
         "20 21 22",
@@ -120,6 +120,40 @@ class ResolutionIT {
         "60 61 62",
         "70 71 72");
     assertEverywhere(cluster, "SELECT count(*) FROM task", "0");
+  }
+
+  @Test
+  void logsTheRowsOfDeferredTriggersThatTheCallerNames() throws Exception {
+    cluster.execute("head", "INSERT INTO task VALUES (110), (111), (120), (121), (190)");
+    editConcurrently(
+        cluster,
+        "INSERT INTO batch VALUES (110, 'loser'), (120, 'loser')",
+        "INSERT INTO batch VALUES (110, 'winner'), (120, 'winner')");
+    String names = "SET CONSTRAINTS delete_first_task, delete_next_task ";
+    try {
+      cluster.execute(
+          "head",
+          resolveConflict("batch", 110, "loser")
+              + names
+              + "IMMEDIATE; DELETE FROM task WHERE id = 190");
+      cluster.execute(
+          "head",
+          "SET CONSTRAINTS ALL IMMEDIATE;"
+              + names
+              + "DEFERRED;"
+              + resolveConflict("batch", 120, "loser"));
+      cluster.waitUntilConverged();
+
+      for (int id : new int[] {110, 120}) {
+        assertEverywhere(
+            cluster,
+            selectConflict(
+                "batch", id, "jsonb_path_query_array(other_replaced_rows, '$[*].row.id')"),
+            "[%s, %s]".formatted(id, id + 1));
+      }
+    } finally {
+      cluster.execute("head", "DELETE FROM task");
+    }
   }
 
   @Test

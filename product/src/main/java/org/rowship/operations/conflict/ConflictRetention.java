@@ -41,6 +41,17 @@ public final class ConflictRetention {
         WHERE d.is_head))
       """;
 
+  /** Only the stamp of a protected row's head must stay. Comparisons omit resolved losers. */
+  private static final String CLEAR_PROTECTED_VALUES =
+      """
+      UPDATE rowship.conflict_entry SET row_values = NULL, losing_row = '{}', exact_values = NULL, merge_error = NULL WHERE ctid = ANY (ARRAY(
+        SELECT e.ctid FROM rowship.resolution r, LATERAL (
+          SELECT ctid FROM rowship.conflict_entry
+          WHERE conflict_id = r.conflict_id AND is_head AND is_reported AND token_holder <> 0 AND row_values IS NOT NULL
+          FOR UPDATE SKIP LOCKED) e
+        WHERE r.resolved_at < now() - (SELECT resolved_conflict_age FROM rowship.retention) LIMIT 100000))
+      """;
+
   /** An open violation describes the rows as they are, so it stays until they change. */
   private static final String DELETE_VIOLATIONS =
       """
@@ -75,6 +86,7 @@ public final class ConflictRetention {
 
   public static void deleteResolvedConflicts(Connection connection) throws SQLException {
     Sql.update(connection, DELETE);
+    Sql.update(connection, CLEAR_PROTECTED_VALUES);
     Sql.update(connection, DELETE_VIOLATIONS);
     Sql.update(connection, DELETE_REPLACED_ROWS);
   }
