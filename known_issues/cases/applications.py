@@ -68,29 +68,6 @@ def save_concurrently(cluster, statements_by_office):
     cluster.assert_converged()
 
 
-def run_row_security(is_forced):
-    schema = """CREATE TABLE item (id bigint PRIMARY KEY, note text);
-                CREATE POLICY all_rows ON item USING (true); ALTER TABLE item ENABLE ROW LEVEL SECURITY;"""
-    schema += "ALTER TABLE item FORCE ROW LEVEL SECURITY;" if is_forced else ""
-    with SmallCluster(schema, ["item"], "INSERT INTO item VALUES (1, '')") as cluster:
-        save_concurrently(cluster, {office: f"UPDATE item SET note = '{office}'" for office in (HUB, HEAD)})
-        cluster.run_command("conflict", "resolve", str(cluster.get_value(HEAD, "SELECT conflict_id FROM rowship.conflict", is_admin=True)),
-                            "--keep", "loser")
-        assert_equal(cluster.get_value(HEAD, "SELECT note FROM item"), HUB, "the note")
-
-
-@register_case
-def check_forced_row_security():
-    """conflict resolve keeps a loser of a table that forces row security."""
-    return run_row_security(is_forced=True)
-
-
-@register_case
-def check_forced_row_security_control():
-    """It does if row security is only enabled."""
-    return run_row_security(is_forced=False)
-
-
 DJANGO_SETTINGS = """
 import os, urllib.parse
 url = urllib.parse.urlsplit(os.environ["DATABASE_URL"])

@@ -26,7 +26,7 @@ class ResolutionIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "item: {}\naccount: {}\ninvoice: {}\ndrawing: {}\nlabel: {}\nparcel: {}\nbatch: {}\ntask: {}",
+              "item: {}\naccount: {}\ninvoice: {}\ndrawing: {}\nlabel: {}\nparcel: {}\nbatch: {}\ntask: {}\nledger: {}",
               """
       CREATE TABLE item (id int PRIMARY KEY, note text);
       CREATE TABLE parcel (id int PRIMARY KEY, stage int, layout jsonb);
@@ -43,6 +43,9 @@ class ResolutionIT {
         PARTITION BY RANGE (id);
       CREATE TABLE batch (id int PRIMARY KEY, note text);
       CREATE TABLE task (id int PRIMARY KEY);
+      CREATE TABLE ledger (id int PRIMARY KEY, note text);
+      CREATE POLICY tenant ON ledger USING (current_setting('app.tenant', true) = 'a');
+      ALTER TABLE ledger ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
       CREATE FUNCTION delete_task() RETURNS trigger LANGUAGE plpgsql
         AS 'BEGIN DELETE FROM task WHERE id = OLD.id + TG_ARGV[0]::int; RETURN NULL; END';
       CREATE CONSTRAINT TRIGGER delete_first_task AFTER UPDATE ON batch INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION delete_task(0);
@@ -148,12 +151,41 @@ class ResolutionIT {
         assertEverywhere(
             cluster,
             selectConflict(
-                "batch", id, "jsonb_path_query_array(other_replaced_rows, '$[*].row.id')"),
-            "[%s, %s]".formatted(id, id + 1));
+                "batch",
+                id,
+                "ARRAY(SELECT jsonb_path_query(other_replaced_rows, '$[*].row.id') ORDER BY 1)"),
+            "{%s,%s}".formatted(id, id + 1));
       }
     } finally {
       cluster.execute("head", "DELETE FROM task");
     }
+  }
+
+  @Test
+  void commandKeepsLosersThatAForcedPolicyHidesFromTheOwner() throws Exception {
+    String tenant = "SET app.tenant = a; ";
+    cluster.execute("head", tenant + "INSERT INTO ledger VALUES (1), (2)");
+    cluster.waitUntilConverged();
+    editConcurrently(
+        cluster,
+        tenant + "UPDATE ledger SET note = 'loser' WHERE id = 1; DELETE FROM ledger WHERE id = 2",
+        tenant + "UPDATE ledger SET note = 'winner'");
+
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      for (String id :
+          Sql.queryStrings(
+              admin,
+              "SELECT conflict_id FROM rowship.conflict WHERE table_name::regclass = 'public.ledger'::regclass")) {
+        cluster.runCommand("conflict", "resolve", id, "--keep", "loser").assertSuccess();
+      }
+      assertThat(Sql.queryStrings(admin, "SELECT note FROM public.ledger"))
+          .containsExactly("loser");
+    }
+    assertThat(
+            cluster.queryString(
+                "head", "SELECT relforcerowsecurity FROM pg_class WHERE oid = 'ledger'::regclass"))
+        .isEqualTo("t");
+    cluster.waitUntilConverged();
   }
 
   @Test

@@ -289,14 +289,19 @@ public final class ConflictResolver {
   private Sql.Action createOwnerAction(
       List<Long> ids, Keep keep, String lockTimeout, BatchAction action) throws SQLException {
     ApplicationSettings settings = ApplicationSettings.readDefaults(connection);
-    return () -> {
-      for (OwnerBatch batch : groupByOwner(ids)) {
-        Sql.execute(
-            connection,
-            getOwnerSettings(keep == Keep.LOSER ? batch.owner() : "NONE", settings, lockTimeout));
-        action.run(batch);
-      }
-    };
+    Sql.Action ownerAction =
+        () -> {
+          for (OwnerBatch batch : groupByOwner(ids)) {
+            Sql.execute(
+                connection,
+                getOwnerSettings(
+                    keep == Keep.LOSER ? batch.owner() : "NONE", settings, lockTimeout));
+            action.run(batch);
+          }
+        };
+    return keep == Keep.LOSER
+        ? () -> ForcedRowSecurity.runExempted(connection, ids, lockTimeout, ownerAction)
+        : ownerAction;
   }
 
   private void runTransaction(Sql.Action action) throws SQLException {
