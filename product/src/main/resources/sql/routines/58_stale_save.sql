@@ -20,6 +20,7 @@ $$;
 -- Returns whether a session that has read a loser can have passed its lock. That takes a counter with one value in the loser and
 -- in winning_row. Without a counter's name, a column counts if the save raises it by 1, or, for a delete, if both sides have equally
 -- many edits. saved_row is null for a delete. A deliberate write after a reload is the same statement, so it counts too.
+-- A loser with the winner's values, such as a token's release beside its revocation, hides nothing.
 -- A row's old losers have lower counters, so only those with the highest versions are read.
 CREATE OR REPLACE FUNCTION rowship.is_stale_write(written_table_id int, key_image bytea, winning_version bigint, winning_row jsonb,
   saved_row jsonb, candidate_names text[], counter_names text[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
@@ -28,7 +29,8 @@ BEGIN
     SELECT FROM (SELECT e.version, e.is_reported, e.losing_row FROM rowship.conflict_entry e
         WHERE e.table_id = written_table_id AND e.key = key_image AND e.is_head ORDER BY e.version DESC LIMIT 16) e,
       LATERAL (SELECT e.losing_row::jsonb OFFSET 0) l (losing_row), unnest(candidate_names) name
-    WHERE CASE WHEN e.is_reported AND jsonb_typeof(winning_row -> name) = 'number' AND l.losing_row -> name = winning_row -> name THEN CASE
+    WHERE CASE WHEN e.is_reported AND l.losing_row <> winning_row
+      AND jsonb_typeof(winning_row -> name) = 'number' AND l.losing_row -> name = winning_row -> name THEN CASE
       WHEN name = ANY (counter_names) THEN saved_row -> name IS DISTINCT FROM winning_row -> name
       WHEN saved_row IS NULL THEN e.version = winning_version
       ELSE saved_row -> name = to_jsonb((winning_row -> name)::numeric + 1) END END);

@@ -49,7 +49,7 @@ class ApplicationConflictIT {
               INSERT INTO indexed TABLE plain;
               INSERT INTO role VALUES (1), (2);
               INSERT INTO shipment SELECT generate_series(1, 5), 0, now(), 'new', 'dock 0', 1;
-              INSERT INTO invoice_line SELECT generate_series(1, 11), 0, 1, 'old';
+              INSERT INTO invoice_line SELECT generate_series(1, 12), 0, 1, 'old';
               INSERT INTO parcel TABLE invoice_line;
               INSERT INTO stock VALUES (1, 0);
               INSERT INTO partitioned TABLE plain;
@@ -187,8 +187,8 @@ class ApplicationConflictIT {
   void staleDeleteOrPartialSaveIsLoggedUnderAnyCounterName(String table) throws Exception {
     editConcurrently(
         cluster,
-        "UPDATE %s SET lock_no = 1, note = 'loser'".formatted(table),
-        "UPDATE %1$s SET lock_no = 1, address = 'winner'; UPDATE %1$s SET lock_no = 2 WHERE id = 8"
+        "UPDATE %s SET lock_no = 1, note = CASE WHEN id < 12 THEN 'loser' END".formatted(table),
+        "UPDATE %1$s SET lock_no = 1, address = CASE id WHEN 12 THEN address ELSE 'winner' END; UPDATE %1$s SET lock_no = 2 WHERE id = 8"
             .formatted(table));
 
     for (String statement :
@@ -204,7 +204,9 @@ class ApplicationConflictIT {
             // No session that has read a loser runs these.
             "DELETE FROM %s WHERE id = 8 AND lock_no = 2",
             "UPDATE %s SET address = 'no lock', role_id = 2 WHERE id = 9",
-            "UPDATE %s SET lock_no = lock_no WHERE id IN (10, 11)")) {
+            "UPDATE %s SET lock_no = lock_no WHERE id IN (10, 11)",
+            // The loser equals the winner.
+            "UPDATE %s SET lock_no = 2 WHERE id = 12 AND lock_no = 1")) {
       cluster.execute("depot", statement.formatted(table));
     }
     cluster.execute("head", "DELETE FROM %s WHERE id = 10".formatted(table));
