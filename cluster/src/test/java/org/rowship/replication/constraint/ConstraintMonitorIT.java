@@ -4,14 +4,38 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.testing.TestCluster;
 
-/** The pause between two passes of {@link ConstraintMonitor}. */
+/** The pause between two passes of {@link ConstraintMonitor}, and of {@link CheckRelaxer}. */
 class ConstraintMonitorIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
           "head: {id: 1}\nhub-1: {id: 2, parent: head}",
-          "label: {}",
-          "CREATE TABLE label (id int PRIMARY KEY, code int UNIQUE)");
+          "label: {}\ncrate: {}\ntruck: {}",
+          """
+          CREATE TABLE label (id int PRIMARY KEY, code int UNIQUE);
+          CREATE TABLE crate (id int PRIMARY KEY, kg int); CREATE TABLE truck (id int PRIMARY KEY, kg int)
+          """);
+
+  /** Fifty times the first restoration is longer than {@link TestCluster#TIMEOUT}. */
+  @Test
+  void restoresACheckSoonAfterASlowRestoration() throws Exception {
+    String relaxedCount =
+        "SELECT count(*) FROM pg_constraint WHERE conrelid IN ('crate'::regclass, 'truck'::regclass) AND NOT convalidated";
+    cluster.executeAsAdmin("hub-1", "UPDATE rowship.rejection_policy SET set_aside_delay = '0'");
+    cluster.execute(
+        "hub-1",
+        """
+        CREATE FUNCTION is_heavy(kg int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN IF kg = 7 THEN PERFORM pg_sleep(2); END IF; RETURN kg > 0; END';
+        ALTER TABLE crate ADD CHECK (is_heavy(kg)); ALTER TABLE truck ADD CHECK (kg > 0)""");
+    cluster.execute("head", "INSERT INTO crate VALUES (1, 0); INSERT INTO truck VALUES (1, 0)");
+    cluster.waitUntilValue("hub-1", relaxedCount, 2);
+
+    cluster.execute("head", "UPDATE crate SET kg = 7");
+    cluster.waitUntilValue("hub-1", relaxedCount, 1);
+    cluster.execute("head", "UPDATE truck SET kg = 1");
+    cluster.waitUntilValue("hub-1", relaxedCount, 0);
+  }
 
   /** Four times the first pass is longer than {@link TestCluster#TIMEOUT}. */
   @Test

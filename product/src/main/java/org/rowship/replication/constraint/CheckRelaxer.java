@@ -33,8 +33,11 @@ public final class CheckRelaxer {
   /** A blocked writer repeats its attempt more often than this. */
   private static final Duration REJECTION_LIFETIME = Duration.ofMinutes(2);
 
-  /** The search for violating rows scans the table, which may take a fiftieth of the time. */
+  /** A scan that finds a violating row is repeated, which may take a fiftieth of the time. */
   private static final int SCAN_PAUSE_FACTOR = 50;
+
+  /** A scan during which the agent was stopped must not delay the next one for hours. */
+  private static final Duration MAX_SCAN_PAUSE = Duration.ofMinutes(10);
 
   /** The replica role turns off the DDL guard, and the lock excludes a migration. */
   private static final String BEGIN_CHANGE =
@@ -136,24 +139,32 @@ public final class CheckRelaxer {
   }
 
   private void restoreChecks(ConnectionPool pool) throws SQLException {
-    long startNanos = System.nanoTime();
-    restoreAtNanos = startNanos + RESTORE_INTERVAL.toNanos();
+    restoreAtNanos = System.nanoTime() + RESTORE_INTERVAL.toNanos();
+    long scanNanos = 0;
     for (Check check : pool.call(RelaxedChecks::readChecks)) {
-      pool.run(connection -> restoreCheck(connection, check));
+      scanNanos += pool.call(connection -> restoreCheck(connection, check));
     }
-    restoreAtNanos += SCAN_PAUSE_FACTOR * (System.nanoTime() - startNanos);
+    restoreAtNanos += Math.min(SCAN_PAUSE_FACTOR * scanNanos, MAX_SCAN_PAUSE.toNanos());
   }
 
-  /** The first scan blocks no application. The validation scans again under the table's lock. */
-  private void restoreCheck(Connection connection, Check check) throws SQLException {
+  /**
+   * The first scan blocks no application. The validation scans again under the table's lock.
+   * Returns the nanoseconds of a scan that has found a violating row, and otherwise 0.
+   */
+  private long restoreCheck(Connection connection, Check check) throws SQLException {
     beginChange(connection);
-    if (RelaxedChecks.readChecks(connection).contains(check)
-        && !hasOpenConflict(connection, check)
-        && !RelaxedChecks.isViolated(connection, check)) {
-      ApplicationSettings.executeScript(connection, check.restoreStatement());
-      commitChange(connection);
-      LOG.info("restored the constraint {} of {}", check.name(), check.memberName());
+    if (!RelaxedChecks.readChecks(connection).contains(check)
+        || hasOpenConflict(connection, check)) {
+      return 0;
     }
+    long startNanos = System.nanoTime();
+    if (RelaxedChecks.isViolated(connection, check)) {
+      return System.nanoTime() - startNanos;
+    }
+    ApplicationSettings.executeScript(connection, check.restoreStatement());
+    commitChange(connection);
+    LOG.info("restored the constraint {} of {}", check.name(), check.memberName());
+    return 0;
   }
 
   private static boolean hasOpenConflict(Connection connection, Check check) throws SQLException {
