@@ -16,3 +16,6 @@ wait needs one of these:
 | Refuse the writer | Each application can already choose that, with `lock_timeout` |
 
 **Test.** The case `writer_during_merge` is expected to fail.
+
+The goal of 1 s (Y10) is still out of reach for those reasons, and no code was written for it. One way into a long merge in place is gone:
+[replayed changes](bug-Y4-snapshot-causes.md) no longer starve an exchange until it gives up.

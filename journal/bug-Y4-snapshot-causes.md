@@ -30,3 +30,10 @@ Two mistakes, both found by reading, made that more frequent and more expensive.
 
 **Still open.** A migration during the load discards the load, which takes up to 37 s for 12 million rows. Letting it wait would stall each
 channel that has later changes for the whole exchange. Migrating the shadows would need a second implementation of each statement.
+
+## A second exchange after a switch of the uplink
+
+**Not fixed.** The first guess was that the fallback's planner chose a snapshot while the receiver was merging the parent's, and kept that decision. By
+`CatchUpCosts`, that takes over 4 million changes on a fast link, which is about all that the run had. More likely, the fallback's log began after the first snapshot,
+by an expiry or by its own merge, and then it has nothing to replay. The second snapshot has only the difference, but an exchange costs by the table:
+`MergeCosts` estimates 51 s for 12 million rows. In place is faster below about 2.5 million rows, but blocks writers for 23 s a million, which is Y10.

@@ -165,13 +165,6 @@ class Cluster:
     def slow_link(self, office, mbit_s, delay_ms=0):
         self.run_command("cluster", "link", "slow", office, "--mbit-s", str(mbit_s), "--delay-ms", str(delay_ms))
 
-    def heal_to_slow_link(self, office, sender, mbit_s, delay_ms=0):
-        """Pauses the sender's agent meanwhile, because a heal also removes the bandwidth limit."""
-        self.run_command("cluster", "pause", sender, "--process", "agent")
-        self.heal_link(office)
-        self.slow_link(office, mbit_s, delay_ms)
-        self.run_command("cluster", "resume", sender, "--process", "agent")
-
     def get_sent_byte_count(self, office):
         status = json.loads(self.run_command("cluster", "status", "--json").stdout)
         return status["offices"][office]["traffic"]["up_byte_count"]

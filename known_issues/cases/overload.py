@@ -5,7 +5,7 @@ import os
 import sys
 import time
 
-from harness import CheckFailed, assert_exercised, assert_true, build_random_text_sql, format_line, register_case, run_cases, wait_until
+from harness import assert_exercised, assert_true, register_case, run_cases, wait_until
 from overload_support import TWO_OFFICES, Clients, Network
 
 SCALE = float(os.environ.get("OVERLOAD_SCALE", "1"))
@@ -49,45 +49,6 @@ def check_many_partitions():
 def check_many_partitions_control():
     """They work if the table has 73 partitions."""
     return run_partitioned_catch_up(73)
-
-
-def run_snapshot_with_old_conflicts(has_conflicts):
-    """The backlog has about 12 MB, which the link carries in 85 s. The documents reached both offices long before."""
-    schema = "CREATE TABLE document (id int PRIMARY KEY, image text); CREATE TABLE vehicle (id int PRIMARY KEY, position text);"
-    seed = "INSERT INTO document SELECT generate_series(1, 100); INSERT INTO vehicle SELECT generate_series(1, 1000);"
-    with Network(TWO_OFFICES, schema, ["document", "vehicle"], seed) as cluster:
-        if has_conflicts:
-            cluster.cut_link("hub-1")
-        for office in cluster.offices:
-            cluster.run_sql(office, f"UPDATE document SET image = {build_random_text_sql(400_000, f'{office!r} || id')}")
-            if not has_conflicts:
-                cluster.measure_convergence()
-        cluster.heal_link("hub-1")
-        cluster.measure_convergence()
-        cluster.run_command("conflict", "resolve", "--all", "--keep", "winner", check=has_conflicts)
-        cluster.measure_convergence()
-        cluster.cut_link("hub-1")
-        cluster.run_sql("head", *["UPDATE vehicle SET position = md5(random()::text) || md5(random()::text)"] * 360)
-        backlog_bytes = cluster.get_value(
-            "head", "SELECT sum(length(encoded)) FROM rowship.segment WHERE lane = 1", is_admin=True)
-        cluster.heal_to_slow_link("hub-1", "head", 1.2)
-        try:
-            return f"{backlog_bytes} bytes of segments took {cluster.measure_convergence():.0f} s"
-        except CheckFailed as error:
-            status = cluster.run_command("status", check=False).stdout
-            raise CheckFailed(f"the log has {backlog_bytes} bytes of segments; status: {status}; {format_line(error, 100)}") from None
-
-
-@register_case
-def check_snapshot_with_old_conflicts():
-    """360,000 small changes cross 1.2 Mbit/s within 2 minutes, although 100 rows of 400 kB have a resolved conflict."""
-    return run_snapshot_with_old_conflicts(has_conflicts=True)
-
-
-@register_case
-def check_snapshot_with_old_conflicts_control():
-    """They do if those rows were edited without a conflict."""
-    return run_snapshot_with_old_conflicts(has_conflicts=False)
 
 
 if __name__ == "__main__":

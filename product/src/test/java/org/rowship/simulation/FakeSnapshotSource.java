@@ -3,12 +3,14 @@ package org.rowship.simulation;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.KnownHeads;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.shipping.Message;
@@ -60,18 +62,23 @@ record FakeSnapshotSource(Server server, FakeLogStorage storage, FakeHistoryStor
     return header.withContent(changes.size(), header.chunkedPayload(), true);
   }
 
-  /**
-   * Selects the superseded losers, and the rows that are forked or whose winner is not in {@code
-   * since}.
-   */
+  /** Selects the superseded losers, and the rows that {@link KnownHeads} does not omit. */
   private List<Change> selectChanges(VersionVector since, Subscription subscription) {
     List<Change> changes = new ArrayList<>();
     for (Row row : server.getDisk().rows.values()) {
       RowKey key = row.winner().key();
-      if (!row.losers().isEmpty()
+      List<Change> heads = row.toHeads().getHeads();
+      LongSummaryStatistics versions =
+          heads.stream().mapToLong(head -> head.stamp().version()).summaryStatistics();
+      boolean mayOmitLosers =
+          !subscription.isPartial() && KnownHeads.canOmitRow(versions.getMin(), versions.getMax());
+      if ((!row.losers().isEmpty() && !mayOmitLosers)
           || !row.missingBases().isEmpty()
-          || !since.contains(row.winner().id())) {
-        row.toHeads().getHeads().forEach(head -> changes.add(SnapshotRole.HEAD.assignTo(head)));
+          || !heads.stream().allMatch(head -> since.contains(head.id()))) {
+        VersionVector stampOnlyHeads = subscription.isPartial() ? VersionVector.EMPTY : since;
+        for (Change head : heads) {
+          changes.add(SnapshotRole.HEAD.assignTo(KnownHeads.removeValues(head, stampOnlyHeads)));
+        }
         row.missingBases()
             .forEach(
                 (id, version) ->

@@ -1,6 +1,7 @@
 package org.rowship.replication.exchange;
 
 import org.rowship.core.change.Change;
+import org.rowship.core.segment.KnownHeads;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.store.Arrival;
@@ -31,6 +32,14 @@ public record ExchangeSource(
   /** Returns whether the snapshot adds this change to what the office had before the load. */
   public boolean isNew(ChangeId id) {
     return id.origin() != localOrigin && !initial.contains(id) && covered.contains(id);
+  }
+
+  /**
+   * Returns whether {@code change} of a snapshot can be a head without its values, which looks like
+   * a delete; see {@link KnownHeads}. It must be neither written nor saved.
+   */
+  public boolean mayLackValues(Change change) {
+    return !isTransaction() && change.isDelete() && initial.contains(change.id());
   }
 
   public Arrival getArrival(Change change) {

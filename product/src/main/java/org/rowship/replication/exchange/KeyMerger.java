@@ -176,8 +176,11 @@ record KeyMerger(
       Change winner = stored.winner;
       if (!sender.getHeads().isEmpty()) {
         // A change outranks its ancestors, so the winner needs no version vector.
-        if (winner == null || sender.getWinner().stamp().compareTo(winner.stamp()) > 0) {
-          winner = sender.getWinner();
+        for (Change head : sender.getHeads()) {
+          if (!source.mayLackValues(head)
+              && (winner == null || head.stamp().compareTo(winner.stamp()) > 0)) {
+            winner = head;
+          }
         }
         ChangeId base = bases.get(key.key());
         if (base == null) {

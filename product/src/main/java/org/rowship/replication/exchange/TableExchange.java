@@ -180,7 +180,8 @@ public final class TableExchange implements AutoCloseable {
   }
 
   private void loadChanges(List<Change> changes) throws SQLException, InterruptedException {
-    if (!new LateValues(() -> control, catalog, changes).isEmpty()) {
+    List<Change> edits = changes.stream().filter(change -> !source.mayLackValues(change)).toList();
+    if (!new LateValues(() -> control, catalog, edits).isEmpty()) {
       throw new ExchangeRefusedException(
           "it has values of a dropped column, a removed table or an expired partition");
     }

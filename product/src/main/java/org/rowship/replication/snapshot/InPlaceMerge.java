@@ -69,7 +69,10 @@ final class InPlaceMerge {
     try (ChunkPipeline pipeline = new ChunkPipeline(transaction)) {
       for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
         List<Change> chunk = transaction.getCatalog().upgradeChanges(batch);
-        List<Change> edits = SnapshotRole.removeMissingBases(batch);
+        List<Change> edits =
+            SnapshotRole.removeMissingBases(batch).stream()
+                .filter(change -> !source.mayLackValues(change))
+                .toList();
         pipeline.submit(
             Change.sumByteCounts(chunk),
             step -> {

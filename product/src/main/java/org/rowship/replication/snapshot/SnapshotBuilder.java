@@ -1,5 +1,7 @@
 package org.rowship.replication.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -11,12 +13,17 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.segment.KnownHeads;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.subset.Subscription;
@@ -46,7 +53,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes snapshots from one scan, each to a chunked payload: each row that has a loser or a missing
- * base, each other row or tombstone that the receiver does not know, and the superseded losers.
+ * base, as far as {@link KnownHeads} requires, each other row or tombstone that the receiver does
+ * not know, and the superseded losers.
  */
 final class SnapshotBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotBuilder.class);
@@ -86,6 +94,9 @@ final class SnapshotBuilder {
 
   private final List<String> largeTables = new ArrayList<>();
 
+  /** The heads that need no values. A receiver before format 5 could take them for deletes. */
+  private VersionVector stampOnlyHeads = VersionVector.EMPTY;
+
   /** {@code connection} is in auto-commit mode before and after the build. */
   SnapshotBuilder(
       SnapshotContext context,
@@ -109,6 +120,10 @@ final class SnapshotBuilder {
         VisibleVersionVector.beginSnapshot(connection)
             .subtract(ComparisonRequests.readDoubtfulClaims(connection).intersect(since));
     Catalog catalog = CatalogReader.readCatalog(connection);
+    if (!subscription.isPartial()
+        && Sql.queryBoolean(connection, "SELECT rowship.get_outdated_offices(5) = '{}'")) {
+      stampOnlyHeads = since;
+    }
     long[] estimates =
         SnapshotEstimator.estimateSnapshotRowCounts(connection, catalog, since, subscriptions);
     double share =
@@ -318,28 +333,28 @@ final class SnapshotBuilder {
   private void writeForkedGroup(
       SchemaVersion schemaVersion, WinnerReader.Group group, SnapshotBuffer buffer)
       throws SQLException, InterruptedException {
-    ConflictStore conflicts = new ConflictStore(connection);
-    List<Change> keys = group.keys();
     List<Change> changes = new ArrayList<>(group.rows());
     changes.addAll(group.tombstones());
-    conflicts
-        .readMissingBases(keys)
+    changes.replaceAll(winner -> KnownHeads.removeValues(winner, stampOnlyHeads));
+    new ConflictStore(connection)
+        .readMissingBases(group.keys())
         .forEach(base -> changes.add(SnapshotRole.MISSING_BASE.assignTo(base)));
     ListMultimap<RowKey, Change> unwritten =
         ArrayListMultimap.create(Multimaps.index(changes, Change::key));
+    Set<RowKey> keys = new LinkedHashSet<>(Lists.transform(group.keys(), Change::key));
+    for (RowKey key : findOmittedKeys(schemaVersion.tableId(), unwritten)) {
+      keys.remove(key);
+      unwritten.removeAll(key);
+    }
     // One key can have more losers than fit in memory.
     CopyReader losers =
         new CopyReader(
             connection,
-            "SELECT %s FROM unnest('{%s}'::text[]) image, LATERAL (SELECT * FROM rowship.conflict_entry WHERE is_head AND table_id = %s AND key = decode(image, 'hex') OFFSET 0) t"
+            "SELECT %s FROM %s"
                 .formatted(
-                    StoredChanges.ENTRY_RECORD,
-                    keys.stream()
-                        .map(key -> HexFormat.of().formatHex(key.key().image()))
-                        .collect(Collectors.joining(",")),
-                    schemaVersion.tableId()));
+                    StoredChanges.ENTRY_RECORD, getLoserRelation(schemaVersion.tableId(), keys)));
     for (byte[] image = losers.read(); image != null; image = losers.read()) {
-      Change loser = StoredChanges.decodeRecord(image);
+      Change loser = KnownHeads.removeValues(StoredChanges.decodeRecord(image), stampOnlyHeads);
       for (Change change : Iterables.concat(unwritten.removeAll(loser.key()), List.of(loser))) {
         buffer.addChange(change);
       }
@@ -347,6 +362,47 @@ final class SnapshotBuilder {
     for (Change change : unwritten.values()) {
       buffer.addChange(change);
     }
+  }
+
+  /** Takes the winners and the missing bases of some keys. */
+  private List<RowKey> findOmittedKeys(int tableId, ListMultimap<RowKey, Change> changesByKey)
+      throws SQLException {
+    Map<RowKey, Long> winnerVersions = new HashMap<>();
+    for (Change change : changesByKey.values()) {
+      if (changesByKey.get(change.key()).size() == 1
+          && SnapshotRole.of(change) == SnapshotRole.HEAD
+          && since.contains(change.id())) {
+        winnerVersions.put(change.key(), change.stamp().version());
+      }
+    }
+    List<RowKey> omitted = new ArrayList<>();
+    if (!winnerVersions.isEmpty() && !subscription.isPartial()) {
+      Sql.forEachRow(
+          connection,
+          "SELECT t.key, min(t.version), max(t.version) FROM %s GROUP BY t.key HAVING NOT bool_or(%s)"
+              .formatted(
+                  getLoserRelation(tableId, winnerVersions.keySet()),
+                  StoredChanges.getUnknownCondition(since, "t.origin", "t.counter")),
+          row -> {
+            RowKey key = new RowKey(tableId, row.getBytes(1));
+            long version = requireNonNull(winnerVersions.get(key));
+            if (KnownHeads.canOmitRow(
+                Math.min(version, row.getLong(2)), Math.max(version, row.getLong(3)))) {
+              omitted.add(key);
+            }
+          });
+    }
+    return omitted;
+  }
+
+  /** Returns the losers {@code t} of {@code keys}. Those of one key are consecutive. */
+  private static String getLoserRelation(int tableId, Set<RowKey> keys) {
+    return "unnest('{%s}'::text[]) image, LATERAL (SELECT * FROM rowship.conflict_entry WHERE is_head AND table_id = %s AND key = decode(image, 'hex') OFFSET 0) t"
+        .formatted(
+            keys.stream()
+                .map(key -> HexFormat.of().formatHex(key.image()))
+                .collect(Collectors.joining(",")),
+            tableId);
   }
 
   private void writeQuery(SnapshotRole role, String query, SnapshotBuffer buffer)

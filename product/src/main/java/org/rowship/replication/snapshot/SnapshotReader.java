@@ -89,6 +89,7 @@ final class SnapshotReader {
   private boolean isSurplusLoser(Change head) {
     return keyBytes > MAX_KEY_BYTES
         && keyChanges.size() > 1
+        && !head.isDelete()
         && head.stamp().version() >= maxMissingVersion
         && head.stamp().compareTo(keyChanges.get(0).stamp()) < 0;
   }
