@@ -28,7 +28,10 @@ Two mistakes, both found by reading, made that more frequent and more expensive.
 - Each attempt that only waited for a migration raised the factor of `RetryDelay`. An exchange that a migration then discarded was followed by up to
   60 s of nothing. A new catalog version now ends the delay and resets the factor. No test asserts that, because it is only a speed.
 
-**Still open.** A migration during the load discards the load, which takes up to 37 s for 12 million rows. Letting it wait would stall each
+A run on 40 hosts from before these changes converged after 150 s. At three depots, a migration first waited for an exchange, and then discarded it. Their
+merges took 117 to 159 s, of which the last attempt needed under 50.
+
+**Still open.** In that run, copying the unchanged rows took 43 to 56 s at three depots, and one exchange without a repetition took 115 s. A migration during the load discards the load, which takes up to 37 s for 12 million rows. Letting it wait would stall each
 channel that has later changes for the whole exchange. Migrating the shadows would need a second implementation of each statement.
 
 ## A second exchange after a switch of the uplink

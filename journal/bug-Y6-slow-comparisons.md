@@ -20,6 +20,9 @@ listed each office as silent.
 
 The seven scans compete for those cores, which they do not on separate hosts. The versions were not alternated.
 
+With 12 million rows, a head office and one hub on the same 4 cores, `wait` passed after 27 and 22 s, and the head office's database took 41 and 36 core-seconds.
+Further hubs add no scan there. The full size, 12 million rows at six hubs, was not run.
+
 **Rejected,** by reading:
 
 - Comparing only the rows under the doubtful IDs. If a lost change was replaced, the difference is a false loser under another ID, so that proves less.
