@@ -60,3 +60,20 @@ A reviewer who had written none of it read each changed test, the changes of CI,
 Four tests had become weaker with the end of the automatic set-aside, and the fault tests with seeds 1 and 4 had been dropped. Both are restored, except a migration that also rebuilds the head office's own objects, and a violating row at an office that stays on 0.3.0.
 
 A wrong guess: the first full test run was started beside eight other workers, to find races early. It slowed everyone, and was stopped without a finding.
+
+## The second attempt
+
+CI refused 827bc112 for [one test in 1,656](bug-N9-partial-office-keeps-other-channels.md), so format 5 was still free to change. Three new testers then filed 21 finds. Two were silent losses of 827bc112's own fix of H9, which had had no tester.
+One of them wrote replacements of the two regression cases above. The product passes both, and release 0.1.0 fails both with the original symptoms.
+
+Three offices on 32 idle cores, with 0.4.0 and f1ed6e80 in turn: the command above with half the rows, and `rowship bench writes --transactions 500 --rows 50000`. Each run ended with right copies.
+
+| | 0.4.0 | f1ed6e80 |
+|---|---|---|
+| Catch-up of a million changes, s | 8.5 / 9.9 / 7.7 | 16.8 / 10.5 / 8.5 |
+| Live p99 meanwhile, ms | 277 / 314 / 231 | 190 / 186 / 188 |
+| Local commit p99 meanwhile, ms | 78 / 28 / 17 | 89 / 74 / 24 |
+| Single updates, percent of a plain table's rate | 67 / 68 / 77 | 48 / 64 / 69 |
+| Bulk updates, the same | 34 / 30 / 34 | 32 / 35 / 51 |
+
+On many cores the catch-up is again slower than with 0.4.0, and slowest where commits were slow. That fits the backlog's throttle, which then uses a third of the connections, but it is still not tested. [On 40 hosts of 4 cores](where-the-time-goes.md), it is no slower.

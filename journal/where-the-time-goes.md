@@ -237,3 +237,21 @@ Before the cut, the live edits take 0.8 of a depot's 4 cores: 0.26 in the agent,
 
 **On 10 Mbit/s, every office waited for the first hub,** which logged 12,000 to 27,000 changes/s for 37 s, and about 40,000 in its last 25 s. Its links had switched between the encodings and whole rows up to five times.
 That led to [a worse fault of the same rule](bug-N11-shaped-link-never-thin.md).
+
+### The first fault run of 0.5.0 (5a3970c1)
+
+It used `torture/forty_hosts.txt` with the new seed 2701 and real power losses. A cut office reached neither the head office nor a hub, and a slow disk had 200 operations and 20 MiB a second.
+The code had the fix of Y1 and the first two changes for Y7, but none for Y4.
+
+| | |
+|---|---|
+| Faults; committed transactions | 139; 241,810 |
+| Lost, doubled or misordered edits, second writers | None |
+| Equal copies, in seconds after the last edit | **150** |
+| Caught up: half, 90%, last office | 7, 36, 127 |
+| Token requests granted; of those with a healthy requester, holder and head office, within 1 s | 26%; 60% |
+
+The last office merged a snapshot for 159 s, mostly in attempts at an exchange, and then spent 90 s on unique values that waited for each other, one retry at a time.
+
+**The checker also found six false conflicts,** all at one depot that had been restored from a base backup and was then disputed. It listed other offices' edits as superseded losers, although its own edits from just before the backup
+had replaced them. No edit was lost, and no conflict stayed open. It is a form of V2, and its cause was not traced.
