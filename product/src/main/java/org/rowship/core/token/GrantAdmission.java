@@ -53,6 +53,23 @@ final class GrantAdmission {
     reachedCountsByOffice.put(officeId, changeCount);
   }
 
+  /** Samples all channels, so that an office's first request during its backlog is delayed too. */
+  void sampleChannels(Observation observation) {
+    loggedSamplesByOffice
+        .entrySet()
+        .removeIf(entry -> isApplied(entry.getKey(), entry.getValue().changeCount, observation));
+    observation
+        .logged()
+        .countByOffice()
+        .forEach(
+            (officeId, changeCount) -> {
+              if (!isApplied(officeId, changeCount, observation)) {
+                loggedSamplesByOffice.putIfAbsent(
+                    officeId, new Sample(observation.nowMillis(), changeCount));
+              }
+            });
+  }
+
   void recordTransfer(RowKey key, Observation observation) {
     long nowMillis = observation.nowMillis();
     History history = histories.get(key);
@@ -76,13 +93,10 @@ final class GrantAdmission {
       transfer =
           nowMillis - history.latest.atMillis >= MIN_LAG_MILLIS ? history.latest : history.previous;
     }
-    long loggedCount = observation.logged().filterOffice(officeId).getCount();
     Sample logged = loggedSamplesByOffice.get(officeId);
-    if (logged == null || isApplied(officeId, logged.changeCount, observation)) {
-      logged = new Sample(nowMillis, loggedCount);
-      loggedSamplesByOffice.put(officeId, logged);
-    }
-    return new Barrier(transfer, nowMillis - logged.atMillis >= MIN_LAG_MILLIS ? loggedCount : 0);
+    boolean hasBacklog = logged != null && nowMillis - logged.atMillis >= MIN_LAG_MILLIS;
+    return new Barrier(
+        transfer, hasBacklog ? observation.logged().filterOffice(officeId).getCount() : 0);
   }
 
   /** The head office and offices of format 4 report no progress, so they lack no transfer. */

@@ -107,6 +107,9 @@ final class TokenManager {
   }
 
   void runStep(Observation observation, Actions actions) {
+    if (!queues.isEmpty()) {
+      admission.sampleChannels(observation);
+    }
     Multiset<Integer> keyCounts = HashMultiset.create();
     queues.values().forEach(queue -> keyCounts.add(queue.recalledId));
     for (Iterator<Map.Entry<RowKey, KeyQueue>> entries = queues.entrySet().iterator();

@@ -84,12 +84,10 @@ class LaggingRequesterTest {
     simulation.runUntil("no grant", 200, () -> getHolderId() == LAGGING_ID);
   }
 
-  /** The manager samples an office's channel at each of its requests. */
   private void createOutgoingBacklog() {
     simulation.getOffice(HEAD_ID).blockedChannels.add(LAGGING_ID);
     assertThat(lagging.writeRow(KEYS.get(2))).isTrue();
     runFor(500);
-    acquireToken(LAGGING_ID, KEYS.get(1));
   }
 
   private void checkOthersPassLaggingOffice() {
