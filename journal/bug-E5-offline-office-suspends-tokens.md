@@ -20,4 +20,18 @@ The tester of this fix found that a second restore trusted the record from befor
 - The head office and a hub restart together while that hub's depot is offline. Neither can vouch for the other.
 - An office's directory is restored with its database, or its agent restarts between the restore and the fence.
 
+**Why the first two remain.** Take a head office H, its hub A and A's offline depot D, and two histories:
+
+1. H and A lose power, and restart.
+2. Both volumes are copied. H and A then reach only each other and D, and H grants a token to D. D goes offline, and both volumes are rolled back.
+
+The disks and each online office's answers are equal in both. So H must either wait for D, or risk a second writer, or have refused that grant. One writer comes first, so it waits. An invited child and an offline hub
+give the same pair with H alone. [H18](bug-H18-volume-rollback.md) is that pair for an office other than H: there a fence keeps one writer, so it does not wait, and a lost edit can become a conflict.
+
+| Option, not built | Why not |
+|---|---|
+| Trust the disk if no online office has a later change or marker of H | It is wrong in the second history. No office can fence H |
+| Let a suspended head office store fences | Its lost history can have used the fenced release |
+| Refuse that grant: an office that was offline gets no token until a majority has stored its return, and H resumes once a majority that has not restarted knows of no return | It is sound only with a second fence, for lost grants to other offices that D relays later. It also stops returning depots while half of the offices are offline, and does not help if D fails together with H |
+
 A head office that is resumed but not caught up still calls no merge function.

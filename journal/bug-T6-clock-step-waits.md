@@ -17,3 +17,12 @@
 - **Tests.** `ClockStepIT.waitWithoutAnAgentEndsItself` and `waitWithoutAnAgentUsesNoWallClockSleep`.
 - **Cost.** One more probe of the agent's lock for each poll, and without an agent a read of `pg_locks`; not measured. A paused agent keeps its lock, and
   cancels the call when it resumes.
+
+## With a paused agent (E9, open)
+
+Options that were reasoned through, and not built:
+
+| Option | Why not |
+|---|---|
+| Always sleep by `ANALYZE` | It is the only complete fix. Each call would lose its immediate wake-up, and all waiters would take turns on one lock |
+| Do so once the agent's heartbeat is old, or once the call is | A call that sleeps between the pause and that moment still hangs. Each idle office would write the heartbeat several times a second |

@@ -28,6 +28,7 @@ the head office and the slowest office.
 **Kept: after one second, the office defers the waiting transfers and continues the channel** (`DeferredTransfers`, `PartialEntries`).
 A transfer changes no value, so edits keep their commit order. The applied version vector has a gap meanwhile, and the mark stays before it.
 
+- The second later became 100 ms; see [Y7](bug-Y7-tokens-behind-backlogs.md).
 - Later transfers of the same row are deferred too, so a new holder still has each earlier holder's transaction.
   Wrong at first: "later" meant the order of deferral. After a rollback the channel repeats earlier segments, so an older grant queued behind
   a newer one that depended on it, and a fault run never converged. The order is now the token epoch, which falls along each wait. The token
