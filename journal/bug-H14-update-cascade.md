@@ -13,6 +13,9 @@ counts twice can be computed again, and a lost reference cannot.
 **Rejected, not built.** Refusing each function for inserts and deletes that lacks `is_internal_write()`: that is exact, but refuses each ordinary total. Trying the delete and the
 insert in a savepoint: tuple counters do not show whether an update was undone.
 
-**Still open.** It is a text search. It misses a function that is replaced later, and a cascade into a table that an insert trigger also fills.
+**Wrong first version.** The tester of this fix found valid triggers refused: `SET (n, s) = ...`, array elements, separate counters for inserts and deletes, and a dirty flag behind a variable.
+After an upgrade, such a total missed an eviction. Any update of the same table now counts as a counterpart, and only a delete or an overwritten reference hides removals.
+
+**Still open.** It is a text search. It misses a function that is replaced later, `MERGE`, a statement that also names `NEW`, and a cascade into a table that an insert trigger also writes.
 
 **Test.** `MixedTriggerIT`. **Cost.** A longer catalog query in `ALTER TABLE` on a table with replica triggers. Not measured.

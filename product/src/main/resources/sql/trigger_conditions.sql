@@ -31,7 +31,7 @@ BEGIN
           AND g.tgrelid IN (SELECT relid FROM pg_partition_ancestors(c.tgrelid))) family (has_replica, restore_modes),
       -- An insert trigger's rows outlive a removal if only triggers that do not see it would delete them.
       -- A trigger with an irreversible write is refused unless it is from an earlier release. It must not remove local rows.
-      LATERAL (SELECT e.sees_inserts AND NOT (g.tgtype & 8 <> 0 AND (g.tgfoid, g.tgargs) IN (SELECT tgfoid, tgargs FROM irreversible_write)), g.tgtype & 12 = 4 AND e.targets <> '{}' AND e.targets <@ ARRAY(
+      LATERAL (SELECT e.sees_inserts AND NOT (g.tgtype & 8 <> 0 AND (g.tgfoid, g.tgargs) IN (SELECT tgfoid, tgargs FROM irreversible_write WHERE is_destructive)), g.tgtype & 12 = 4 AND e.targets <> '{}' AND e.targets <@ ARRAY(
           SELECT target FROM member d JOIN paired p USING (tgfoid, tgargs), unnest(p.targets) target
           WHERE d.is_replica AND d.tgtype & 8 <> 0 GROUP BY target HAVING NOT bool_or(p.sees_inserts))
         FROM paired e WHERE (e.tgfoid, e.tgargs) = (g.tgfoid, g.tgargs)) i (sees_inserts, outlives_removal),

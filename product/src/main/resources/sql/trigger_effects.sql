@@ -70,27 +70,29 @@ write_statement AS (
     concat(substring(statement_text FROM $r$\mwhere\M(.*)$r$)) condition
   WHERE part IS NOT NULL AND (is_static OR name ~ '^$|[%$]' AND body ~ '\mexecute\M')),
 -- The writes of a paired trigger that the return of the row does not undo. One that names is_internal_write decides that itself.
-irreversible_write (tgfoid, tgargs, action, target) AS (
-  SELECT tgfoid, tgargs, 'delete', ltrim(target, '.') FROM paired p JOIN verb_effect w USING (tgfoid, tgargs), unnest(w.targets) target
+irreversible_write (tgfoid, tgargs, action, target, is_destructive) AS (
+  SELECT tgfoid, tgargs, 'delete', ltrim(target, '.'), true FROM paired p JOIN verb_effect w USING (tgfoid, tgargs), unnest(w.targets) target
   WHERE sees_inserts AND strpos(p.full_text, 'is_internal_write') = 0 AND w.verb_pattern = 'delete|truncate' AND target IS NOT NULL AND NOT EXISTS (
     SELECT FROM inserter JOIN verb_effect i USING (tgfoid, tgargs) WHERE i.verb_pattern = 'insert|merge' AND target = ANY (i.targets))
   UNION
-  SELECT tgfoid, tgargs, CASE verb WHEN 'update' THEN verb ELSE 'delete' END, CASE target WHEN '?' THEN 'a table with a computed name' ELSE target END
+  SELECT tgfoid, tgargs, CASE verb WHEN 'update' THEN verb ELSE 'delete' END, CASE target WHEN '?' THEN 'a table with a computed name' ELSE target END,
+    verb <> 'update' OR is_unlinking
   FROM paired p JOIN write_statement w ON root_id = tgfoid,
-    LATERAL (SELECT bool_or(i.verb ~ 'insert|merge') IS TRUE,
-        -- The update of a changed key finds its rows by OLD, so it does not run for an insert.
-        bool_or(i.verb = 'update' AND i.column_names && w.column_names AND (i.root_id, i.statement_text) <> (w.root_id, w.statement_text)
-          AND (i.condition !~ '\mold[._]' OR i.condition ~ '\mnew[._]')) IS TRUE
-      FROM write_statement i WHERE i.root_id IN (SELECT tgfoid FROM inserter)
-        AND (i.target = w.target OR w.target = '?' AND strpos(p.full_text, quote_literal(i.target)) > 0)) c (is_inserted, is_reassigned),
+    LATERAL (SELECT bool_or(i.verb ~ 'insert|merge') IS TRUE, bool_or(can_undo) IS TRUE,
+        bool_or(can_undo AND EXISTS (SELECT FROM unnest(w.column_names) name WHERE strpos(i.assignments, name) > 0)) IS TRUE
+      -- The update of a changed key finds its rows by OLD, so it does not run for an insert.
+      FROM write_statement i, LATERAL (SELECT i.verb = 'update' AND (i.root_id, i.statement_text) <> (w.root_id, w.statement_text)
+        AND (i.condition !~ '\mold[._]' OR i.condition ~ '\mnew[._]')) x (can_undo)
+      WHERE i.root_id IN (SELECT tgfoid FROM inserter)
+        AND (i.target = w.target OR w.target = '?' AND strpos(p.full_text, quote_literal(i.target)) > 0)) c (is_inserted, is_updated, is_reassigned),
     -- Once it has overwritten the column by which it finds the rows, no trigger finds them again.
-    LATERAL (SELECT EXISTS (SELECT FROM regexp_matches(w.condition, $r$([^\s"=,().]+)"?\s*(?:=|\min\M)(?!\s*(?:true\M|false\M|['0-9]))$r$, 'g') compared
+    LATERAL (SELECT w.assignments !~ '\mselect\M' AND EXISTS (SELECT FROM regexp_matches(w.condition, $r$([^\s"=,().]+)"?\s*(?:=|\min\M)(?!\s*(?:true\M|false\M|['0-9]))$r$, 'g') compared
       WHERE compared[1] = ANY (w.column_names))) u (is_unlinking)
   WHERE sees_inserts AND strpos(p.full_text, 'is_internal_write') = 0 AND CASE
     WHEN verb <> 'update' THEN verb !~ 'insert|merge' AND is_dynamic AND NOT is_inserted
     WHEN statement_text ~ '\mnew[._]' OR is_reassigned THEN false
-    WHEN is_unlinking THEN true
-    WHEN is_inserted THEN false
-    -- A helper or a variable can hide OLD. A constant is then the sign of a cascade, and any other value that of a total.
-    ELSE statement_text ~ '\mold[._]' OR condition <> '' AND p.full_text !~ 'coalesce\s*\(\s*new\M|=\s*new\s*;' AND p.full_text ~ '\mold[._]'
+    WHEN is_unlinking THEN NOT (is_inserted AND p.full_text ~ '\mdo\s+update\M')
+    WHEN is_inserted OR is_updated THEN false
+    -- A helper or a variable can hide OLD. A constant is then the sign of a cascade, unless NEW can reach the statement too.
+    ELSE statement_text ~ '\mold[._]' OR condition <> '' AND p.full_text !~ '(?<!return\s+)\mnew(\M|_)' AND p.full_text ~ '\mold[._]'
       AND assignments ~ $r$^(?:[^=]*=\s*(?:null|default|true|false|'+[^']*'+|-?[0-9]+)\s*(?:,|$))+\Z$r$ END)

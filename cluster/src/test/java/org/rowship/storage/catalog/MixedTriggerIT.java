@@ -83,6 +83,11 @@ class MixedTriggerIT {
         "UPDATE total SET n = n - 1 WHERE k = OLD.id; INSERT INTO total VALUES (NEW.id, 1) ON CONFLICT (k) DO UPDATE SET n = total.n + 1",
         "DECLARE key int := coalesce(NEW.id, OLD.id); BEGIN UPDATE total SET is_stale = true WHERE k = key; END",
         "UPDATE total SET n = (SELECT count(*) FROM parcel)",
+        "UPDATE total SET (n, s) = (n - 1, s - OLD.id) WHERE k = OLD.id; UPDATE total SET (n, s) = (n + 1, s + NEW.id) WHERE k = NEW.id",
+        "UPDATE total SET a[OLD.id] = a[OLD.id] - 1; UPDATE total SET a[NEW.id] = a[NEW.id] + 1",
+        "UPDATE total SET removed = removed + 1 WHERE k = OLD.id; UPDATE total SET added = added + 1 WHERE k = NEW.id",
+        "DECLARE key int := OLD.id; BEGIN IF key IS NULL THEN key := NEW.id; END IF; UPDATE total SET is_stale = true WHERE k = key; END",
+        "UPDATE total SET n = (SELECT max(id) FROM parcel WHERE id > 0) WHERE n = OLD.id; INSERT INTO total VALUES (NEW.id)",
         "EXECUTE format('DELETE FROM %I', TG_ARGV[0]); EXECUTE format('INSERT INTO %I SELECT $1', TG_ARGV[0]) USING NEW.id"
       })
   void totalOrCopySeesARemoval(String body) throws Exception {
