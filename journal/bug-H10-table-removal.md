@@ -22,6 +22,12 @@ office. Refusing a removal for any table's staged rows: one pending adoption wou
 
 **Cost.** The head office writes the table once more while it is read-only, and keeps that space for up to 90 days. Not measured.
 
+**Faults of the first version**, all found by the tester of this fix:
+
+- The copy of a 140 MB table filled a disk with 100 MB free, and stopped the head office. It is now skipped unless it needs at most a tenth of the free space, which costs one more scan.
+- `--discard-late-changes` during an unfinished drain counted as drained, so staged rows were only logged. The migration now says that it is forced.
+- `uninstall` took a dump without Rowship's rows for an interrupted set-up, and dropped the application's dependent objects. The stamp columns tell the two apart.
+
 ## E10 and E11, in the same code
 
 - A role that could insert during replication could not afterwards, because `rowship.draw_key` needs no privilege and `nextval` does. The removal grants `USAGE` to each role

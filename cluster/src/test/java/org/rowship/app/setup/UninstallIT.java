@@ -151,6 +151,24 @@ final class UninstallIT {
   }
 
   @Test
+  void changesNothingInACopyOfOnlyTheSchema() throws Exception {
+    try (var copy = new TestDatabase(cluster, "schema_copy").create()) {
+      String dump = cluster.getDirectory().resolve("schema.dump").toString();
+      runProgram(
+          "pg_dump",
+          "-Fc",
+          "--section=pre-data",
+          "-f",
+          dump,
+          cluster.getOffice("head").getServer().getAdminUrl());
+      runProgram("pg_restore", "--exit-on-error", "-d", copy.adminUrl, dump);
+
+      copy.runCommand("uninstall", "--force", "--database", copy.adminUrl)
+          .assertFailure("not installed");
+    }
+  }
+
+  @Test
   void dropsTheSlotOfAnInterruptedSetup() throws Exception {
     try (var database = new TestDatabase(cluster, "interrupted").create()) {
       database.execute("CREATE TABLE item (id int PRIMARY KEY)");

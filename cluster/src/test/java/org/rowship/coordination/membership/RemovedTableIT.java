@@ -12,7 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.coordination.adoption.RowStaging;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -112,6 +115,30 @@ final class RemovedTableIT {
 
   @Test
   @Order(3)
+  void forcedRemovalDuringADrainReturnsTheRowsThatAreSetAside() throws Exception {
+    cluster.runCommand("table", "add", "gate").assertSuccess();
+    cluster.runCommand("wait").assertSuccess();
+    cluster.kill("depot", ProcessKind.AGENT);
+    try (Connection depot =
+        new Database(cluster.getOffice("depot").getServer().getAdminUrl()).connect()) {
+      depot.setAutoCommit(false);
+      Sql.execute(
+          depot,
+          "SET LOCAL session_replication_role = replica; INSERT INTO public.gate (id) VALUES (7)");
+      RowStaging.moveRows(depot, CatalogReader.readCatalog(depot).getUserTable("public.gate"));
+      depot.commit();
+    }
+    cluster.runCommand("table", "remove", "gate", "--allow-offline").assertSuccess();
+    cluster.runCommand("table", "remove", "gate", "--discard-late-changes").assertSuccess();
+
+    cluster.start("depot", ProcessKind.AGENT);
+
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(cluster.queryStrings("depot", "TABLE gate")).containsExactly("7");
+  }
+
+  @Test
+  @Order(4)
   void recoveredOfficeGetsTheRowsThatTheHeadOfficeHasChangedSince() throws Exception {
     cluster.runCommand("table", "add", "memo").assertSuccess();
     cluster.execute("head", "INSERT INTO memo SELECT generate_series(1, 6000), 'final'");
@@ -159,7 +186,7 @@ final class RemovedTableIT {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void forcedUninstallExportsTheRowsThatCollide() throws Exception {
     cluster.execute("depot", "INSERT INTO dock VALUES (1, 'equal'), (2, 'replaced')");
     restoreToBeforeAddition("dock", "UPDATE dock SET code = 'later' WHERE id = 2");

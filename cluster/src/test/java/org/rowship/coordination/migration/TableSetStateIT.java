@@ -3,11 +3,16 @@ package org.rowship.coordination.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.coordination.membership.Backups;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.testing.TestCluster;
 
 /** The steps of {@code table add} and {@code table remove} that depend on one office's state. */
@@ -65,6 +70,22 @@ final class TableSetStateIT {
         .containsExactly("public.memo");
     cluster.executeAsAdmin("depot", "DELETE FROM rowship.stale_table");
     cluster.runCommand("wait").assertSuccess();
+  }
+
+  @Test
+  void copiesNoTableThatWouldFillTheDisk() throws Exception {
+    try (Connection head =
+        new Database(cluster.getOffice("head").getServer().getAdminUrl()).connect()) {
+      head.setAutoCommit(false);
+      Sql.execute(head, "INSERT INTO public.item (id) SELECT generate_series(1, 100)");
+      SchemaVersion table =
+          CatalogReader.readCatalog(head).getUserTable("public.item").schemaVersion();
+      FinalCopies.createCopy(head, table, 50_000);
+      assertThat(FinalCopies.readPage(head, table.id(), 0)).isEmpty();
+      FinalCopies.createCopy(head, table, 500_000);
+      assertThat(FinalCopies.readPage(head, table.id(), 0)).hasSize(100);
+      head.rollback();
+    }
   }
 
   @Test

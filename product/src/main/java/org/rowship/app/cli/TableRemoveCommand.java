@@ -76,7 +76,7 @@ final class TableRemoveCommand implements Callable<Integer> {
     if (mode.isCanceled) {
       return migration.issueMigration(drain, false);
     } else if (mode.discardsLateChanges) {
-      return migration.issueMigration(removal, false);
+      return migration.issueMigration(SchemaChange.ofForcedRemoval(names), false);
     }
     MigrationIssuer.Report dryRun = migration.checkMigration(removal);
     migration.checkMigration(drain);

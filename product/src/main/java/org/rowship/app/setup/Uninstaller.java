@@ -85,7 +85,11 @@ public final class Uninstaller {
       throws SQLException {
     Installer.requireSuperuser(connection);
     if (LocalState.readOfficeId(connection) != Office.NONE
-        || !Sql.hasRelation(connection, "rowship.local_state")) {
+        || !Sql.hasRelation(connection, "rowship.local_state")
+        // A dump without Rowship's rows also lacks the office ID, but its tables are replicated.
+        || Sql.queryBoolean(
+            connection,
+            "SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('rowship.office') AND attname = '_origin')")) {
       return false;
     } else if (!isDryRun) {
       connection.setAutoCommit(false);

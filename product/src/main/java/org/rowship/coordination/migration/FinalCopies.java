@@ -5,20 +5,28 @@ import java.sql.SQLException;
 import java.util.List;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.text.Units;
+import org.rowship.replication.exchange.DiskSpace;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The head office's copies of removed tables. A restored office needs one if each neighbor has
  * changed its plain table since the removal.
  */
 final class FinalCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(FinalCopies.class);
   private static final int DELETION_ROW_COUNT = 100_000;
 
-  private static final String INSERT_COPY =
-      """
-      INSERT INTO rowship.final_copy (schema_version_id, relation) SELECT ?, ?::regclass FROM rowship.retention
-      WHERE resolved_conflict_age > '0' AND (SELECT count(*) FROM rowship.office) > 1
-      """;
+  /** The tuple header, the other columns and the index entry. */
+  private static final int ROW_OVERHEAD_BYTES = 100;
+
+  /** Pages can be half empty, the WAL takes as much again, and the applications need the rest. */
+  private static final int MIN_FREE_TO_COPY_RATIO = 10;
+
+  private static final String IS_COPY_NEEDED =
+      "SELECT resolved_conflict_age > '0' AND (SELECT count(*) FROM rowship.office) > 1 FROM rowship.retention";
 
   private static final String PAGE =
       """
@@ -38,18 +46,44 @@ final class FinalCopies {
 
   private FinalCopies() {}
 
-  /** The caller has blocked the writers of {@code table}. */
+  /**
+   * The caller has blocked the writers of {@code table}. The removal must not fail for lack of
+   * space for a copy.
+   */
   static void createCopy(Connection connection, SchemaVersion table) throws SQLException {
-    if (Sql.update(connection, INSERT_COPY, table.id(), table.tableName()) > 0) {
-      Sql.execute(
-          connection,
-          "INSERT INTO rowship.final_row SELECT %s, row_number() OVER (), %s, %s FROM %s t"
-              .formatted(
-                  table.id(),
-                  table.getKeyImage("t"),
-                  table.getValuesImage("t"),
-                  table.tableName()));
+    if (Sql.queryBoolean(connection, IS_COPY_NEEDED)) {
+      createCopy(
+          connection, table, DiskSpace.readFreeBytesForTable(connection, "rowship.final_row"));
     }
+  }
+
+  static void createCopy(Connection connection, SchemaVersion table, long freeBytes)
+      throws SQLException {
+    String images =
+        "SELECT %s AS key, %s AS row_values FROM %s t"
+            .formatted(table.getKeyImage("t"), table.getValuesImage("t"), table.tableName());
+    long copyBytes =
+        Sql.queryLong(
+            connection,
+            "SELECT coalesce(sum(length(key) + length(row_values) + %s), 0) FROM (%s) t"
+                .formatted(ROW_OVERHEAD_BYTES, images));
+    if (copyBytes > freeBytes / MIN_FREE_TO_COPY_RATIO) {
+      LOG.warn(
+          "no copy of {} is kept for restored offices, because it needs {} and {} are free",
+          table.tableName(),
+          Units.formatBytes(copyBytes),
+          Units.formatBytes(freeBytes));
+      return;
+    }
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.final_copy (schema_version_id, relation) VALUES (?, ?::regclass)",
+        table.id(),
+        table.tableName());
+    Sql.execute(
+        connection,
+        "INSERT INTO rowship.final_row SELECT %s, row_number() OVER (), * FROM (%s) t"
+            .formatted(table.id(), images));
   }
 
   /** Returns the rows after the first {@code skippedRowCount}, or none if there is no copy. */

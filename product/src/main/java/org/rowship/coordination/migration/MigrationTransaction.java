@@ -539,7 +539,7 @@ final class MigrationTransaction {
     for (Table table : change.findRemovedTables(connection, catalog)) {
       DiscardedLosers.saveRows(connection, version, table);
       FirstCopyGuard.removePolicies(connection, List.of(table));
-      RemovedRows.removeStagedRows(connection, catalog, table, version);
+      RemovedRows.removeStagedRows(connection, catalog, table, version, change.isForcedRemoval());
       TableRemover.removeTable(connection, table, true);
     }
     SchemaChange.Drain drain = change.drain();

@@ -121,10 +121,12 @@ public final class RemovedRows {
    * only logged. They return to the table after an immediate removal, and at a new office, for
    * which the table has always been local.
    */
-  static void removeStagedRows(Connection connection, Catalog catalog, Table table, int version)
+  static void removeStagedRows(
+      Connection connection, Catalog catalog, Table table, int version, boolean isForced)
       throws SQLException {
     boolean restoresRows =
-        !LocalState.hasHadRows(connection)
+        isForced
+            || !LocalState.hasHadRows(connection)
             || !WriteRefusal.readTableNames(connection).contains(table.name());
     long rowCount =
         new StagedRowRemoval(connection, table, version).removeRows(catalog, restoresRows);

@@ -55,6 +55,26 @@ public record SchemaChange(
         "table remove " + String.join(" ", names), "", null, List.of(), names, null, null, null);
   }
 
+  /**
+   * A removal that awaits no drain. Its canceled {@link Drain} without tables has no effect, and an
+   * office of format 4 relays it.
+   */
+  public static SchemaChange ofForcedRemoval(List<String> names) {
+    return new SchemaChange(
+        ofRemoval(names).description(),
+        "",
+        null,
+        List.of(),
+        names,
+        new Drain(List.of(), true),
+        null,
+        null);
+  }
+
+  boolean isForcedRemoval() {
+    return !removedTables.isEmpty() && drain != null;
+  }
+
   public static SchemaChange ofDrain(Drain drain) {
     String prefix = drain.isCanceled() ? "cancel table remove " : "begin table remove ";
     return new SchemaChange(

@@ -117,6 +117,19 @@ public final class DiskSpace {
   }
 
   /**
+   * Returns the least free space for {@code tableName} and its WAL, or else the declared free
+   * space.
+   */
+  public static long readFreeBytesForTable(Connection connection, String tableName)
+      throws SQLException {
+    long freeBytes =
+        new DiskSpace(connection, List.of(tableName), /* mayAskServer= */ true).readFreeBytes();
+    return freeBytes < Long.MAX_VALUE
+        ? freeBytes
+        : Sql.queryLong(connection, "SELECT unmeasured_disk_bytes FROM rowship.retention");
+  }
+
+  /**
    * Runs a checkpoint, unless each file system has space for a merge of {@code mergeBytes} beside
    * the files that were dropped since the last one. Crash recovery creates those again, and the
    * server does not start if they do not fit. They are at most the tables and one set of shadows.
