@@ -14,6 +14,17 @@ BEGIN
       (SELECT castfunc FROM pg_cast WHERE (castsource, casttarget) = ((rowship.get_base_type(c.atttypid, -1)).base_oid, oprright))));
 END $$;
 
+-- Makes the agent search a table for the orphans that it had before it was replicated. An office that receives such a row checks it anyway.
+-- The name is that of ConstraintReader, and the frontier is the empty dependency vector.
+CREATE OR REPLACE FUNCTION rowship.queue_orphan_scans(relation regclass, table_id int) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  INSERT INTO rowship.pending_check (table_id, foreign_key, frontier, item_count)
+  SELECT $2, conrelid::regclass || '.' || conname, decode('00', 'hex'), 0 FROM rowship.get_table_tree(relation) member
+    JOIN pg_constraint ON conrelid = member AND contype = 'f' AND conparentid = 0 AND NOT convalidated;
+END $$;
+REVOKE ALL ON FUNCTION rowship.queue_orphan_scans FROM PUBLIC;
+
 -- Undoes superuser/24_foreign_key_validity.sql for a table that is no longer replicated. A key that has an orphan stays NOT VALID.
 CREATE OR REPLACE FUNCTION rowship.validate_foreign_keys(relation regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -133,21 +133,19 @@ class ApplicationConflictIT {
     cluster.execute(
         "head",
         "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE losing_row -> 'user_id' = '4'");
-    // The rows that differ in a value or in a natural key return.
-    cluster.waitUntilValue(
-        "depot",
-        "SELECT (SELECT string_agg(note, '') FROM user_group) || (SELECT plate FROM parking)",
-        "2LJ-1");
-    assertThat(cluster.queryStrings("depot", links)).containsExactly("3 2", "4");
+    // A row that differs in a natural key returns.
+    cluster.waitUntilValue("depot", "SELECT (SELECT plate FROM parking)", "LJ-1");
+    assertThat(cluster.queryStrings("depot", links)).containsExactly("4");
     cluster.healLink("depot");
     cluster.waitUntilConverged();
 
-    assertEverywhere(cluster, links, "3 2", "4");
+    assertEverywhere(cluster, links, "4");
     assertEverywhere(
         cluster,
         "SELECT concat_ws(' ', losing_row -> 'user_id', state, kept) FROM rowship.conflict WHERE table_name = 'user_group' ORDER BY 1",
         "1 resolved winner",
         "2 resolved winner",
+        "3 superseded",
         "4 resolved loser");
   }
 

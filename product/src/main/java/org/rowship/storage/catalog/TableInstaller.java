@@ -132,6 +132,8 @@ public final class TableInstaller {
       throws SQLException {
     TableConfig config = entry.config();
     String name = insertEntry(connection, entry);
+    Sql.call(
+        connection, "SELECT rowship.queue_orphan_scans(?::regclass, ?)", name, entry.tableId());
     IndexFunctions.pinSearchPath(connection, name);
     SerialColumns.adaptColumns(connection, name);
     DdlGuard.checkTable(connection, name);
