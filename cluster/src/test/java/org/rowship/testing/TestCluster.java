@@ -150,11 +150,13 @@ public final class TestCluster
   }
 
   /**
-   * Returns when every office replicates, has the seed, and has cleaned up after its first copy.
+   * Returns when every office replicates, has the seed, has cleaned up after its first copy, and
+   * knows that no other office has an earlier release.
    */
   public TestCluster start() throws IOException {
     start(() -> LocalCluster.create(directory, writeOptions()));
     getOfficeNames().forEach(this::waitUntilFirstCopyCleanedUp);
+    waitUntilReleasesAreKnown();
     if (getOfficeNames().size() == 1) {
       // No first copy has shown that the agent's start has finished.
       waitUntilConverged();
@@ -379,6 +381,10 @@ public final class TestCluster
 
   public void upgradeAllOffices() throws IOException {
     Parallel.forEach(getOfficeNames(), this::upgradeOffice);
+    waitUntilReleasesAreKnown();
+  }
+
+  private void waitUntilReleasesAreKnown() {
     for (String office : getOfficeNames()) {
       waitUntilValue(office, "SELECT rowship.get_outdated_offices()", "{}");
     }
