@@ -110,16 +110,18 @@ final class HeadEnrolmentService {
       throws IOException, GeneralSecurityException, SQLException {
     Enrolment.Request request = redemption.request();
     int offset = request.requireSchemaOffset();
+    Topology topology = readTopology(request.officeName());
     byte[] certificate =
         registrar
-            .redeemInvitation(request.officeName(), redemption.serialNumber(), request.publicKey())
+            .redeemInvitation(
+                topology, request.officeName(), redemption.serialNumber(), request.publicKey())
             .getEncoded();
     if (offset > 0) {
       return new Enrolment(
           certificate, List.of(), List.of(), getPart(redemption.serialNumber(), offset));
     }
     SchemaTemplate schema = SchemaTemplate.read(directory, request.needsDump());
-    List<Office> offices = replication.getTopology().getActiveOffices();
+    List<Office> offices = topology.getActiveOffices();
 
     templates.put(redemption.serialNumber(), SchemaPart.compressTemplate(schema));
     return new Enrolment(

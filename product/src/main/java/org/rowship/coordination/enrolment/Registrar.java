@@ -71,9 +71,9 @@ final class Registrar {
 
   /** Certifies {@code publicKey}. Only that key may repeat the request, after a lost response. */
   synchronized X509Certificate redeemInvitation(
-      String officeName, BigInteger serialNumber, byte[] publicKey)
+      Topology network, String officeName, BigInteger serialNumber, byte[] publicKey)
       throws IOException, GeneralSecurityException {
-    Office office = checkActive(topology.get().findOffice(officeName), officeName);
+    Office office = checkActive(network.findOffice(officeName), officeName);
     StoredInvitation stored = readInvitation(authorityDirectory, office.id());
     if (stored == null || !stored.serialNumber().equals(serialNumber)) {
       throw createRefusal(office, "is unknown or was replaced by a newer one");

@@ -45,7 +45,8 @@ class RegistrarTest {
   private X509Certificate redeemInvitation(Invitation invitation, String name, byte[] key)
       throws Exception {
     return openRegistrar()
-        .redeemInvitation(name, invitation.getCredentials().certificate().getSerialNumber(), key);
+        .redeemInvitation(
+            topology, name, invitation.getCredentials().certificate().getSerialNumber(), key);
   }
 
   @Test
