@@ -68,6 +68,7 @@ public final class Applier {
   private final WorkerPool workers;
   private final ApplyScheduler scheduler;
   private final BaseGate baseGate;
+  private final LockTable lockTable;
   private final CatchUpCheckpoint checkpoint = new CatchUpCheckpoint();
   private final BacklogThrottle commitThrottle =
       new BacklogThrottle(MAX_BACKLOG_BATCH_COUNT, MAX_COMMIT_DELAY);
@@ -101,7 +102,9 @@ public final class Applier {
       AppliedVersionVector applied,
       Constraints constraints,
       Marks marks,
-      TaskGroup tasks) {
+      TaskGroup tasks)
+      throws SQLException {
+    lockTable = pool.call(LockTable::read);
     officeId = ChangeId.getOfficeId(origin);
     relaxer = constraints.getRelaxer();
     this.catalogs = catalogs;
@@ -235,7 +238,7 @@ public final class Applier {
 
   private void startBatch(ScheduledBatch scheduled) {
     SegmentBatch batch =
-        new SegmentBatch(log.getStore(), scheduled, applied.get(), List.copyOf(running));
+        new SegmentBatch(log.getStore(), lockTable, scheduled, applied.get(), List.copyOf(running));
     boolean overlapsStream = running.stream().anyMatch(SegmentBatch::isStreamed);
     running.add(batch);
     long startNanos = System.nanoTime();

@@ -37,6 +37,11 @@ final class ApplyWorker implements AutoCloseable {
   /** A plan that was made for an empty table must not outlive the table's growth. */
   private static final long PLAN_LIFETIME_NANOS = 3_000_000_000L;
 
+  /** Planning takes time for each partition and index, so such a table's plans live longer. */
+  private static final long PLAN_NANOS_PER_RELATION = 5_000_000;
+
+  private static final long MAX_PLAN_LIFETIME_NANOS = 30_000_000_000L;
+
   /** What the workers of one office share. */
   record Context(
       long localOrigin,
@@ -87,7 +92,7 @@ final class ApplyWorker implements AutoCloseable {
                 lockPolicy,
                 overlapsStream);
 
-        prepareTransaction(lockPolicy);
+        prepareTransaction(lockPolicy, catalog);
         Set<Integer> lockedTableIds = checks.getRepeatedLockTableIds();
         if (!lockedTableIds.isEmpty()) {
           // A predecessor can need these tables, and the LockMonitor cannot see a wait for it.
@@ -142,8 +147,16 @@ final class ApplyWorker implements AutoCloseable {
         cause);
   }
 
-  private void prepareTransaction(LockPolicy lockPolicy) throws SQLException {
-    if (System.nanoTime() - plannedAtNanos > PLAN_LIFETIME_NANOS) {
+  private void prepareTransaction(LockPolicy lockPolicy, Catalog catalog) throws SQLException {
+    long ageNanos = System.nanoTime() - plannedAtNanos;
+    if (ageNanos > PLAN_LIFETIME_NANOS
+        && catalog.getTables().stream()
+            .allMatch(
+                table ->
+                    ageNanos
+                        > Math.min(
+                            MAX_PLAN_LIFETIME_NANOS,
+                            table.writeTraits().relationCount() * PLAN_NANOS_PER_RELATION))) {
       Sql.execute(connection, "DISCARD PLANS");
       plannedAtNanos = System.nanoTime();
     }

@@ -1,5 +1,6 @@
 package org.rowship.replication.apply;
 
+import com.google.common.collect.Lists;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,6 +39,7 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile KeyHashes keys = KeyHashes.EMPTY;
   private volatile @Nullable CommitLock commitLock;
+  private volatile double lockTableShare;
   private volatile boolean isCommitted;
   private List<BatchOrder> predecessors;
 
@@ -52,6 +54,14 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
   /** Lets the channel's next batch write ahead. It must precede {@link #releaseEdits}. */
   void setCommitLock(CommitLock lock) {
     commitLock = lock;
+  }
+
+  /**
+   * Sets the share of PostgreSQL's lock table that the batch's tables can take. It must precede
+   * {@link #releaseEdits}, which writes nothing until the earlier batches leave that much.
+   */
+  void setLockTableShare(double share) {
+    lockTableShare = share;
   }
 
   /** Waits for every earlier batch, as a batch whose keys are unknown must. */
@@ -73,7 +83,9 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
       throws SQLException, InterruptedException {
     keys = new KeyHashes(edits);
     keysPublished.countDown();
+    List<BatchOrder> earlier = predecessors;
     List<Blocker> blockers = findBlockers(edits);
+    awaitLockTableSpace(earlier);
     if (scheduled.getLockPolicy().isQueued()) {
       // The LockMonitor cannot see these unlimited waits, so they precede the first row lock.
       for (Blocker blocker : blockers) {
@@ -156,6 +168,24 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
       }
     }
     return queueable;
+  }
+
+  /** A batch that waits for an application's lock delays only others that may wait too. */
+  private void awaitLockTableSpace(List<BatchOrder> earlier)
+      throws SQLException, InterruptedException {
+    double totalShare = lockTableShare;
+    for (BatchOrder batch : Lists.reverse(earlier)) {
+      if (lockTableShare > 0
+          && batch.lockTableShare > 0
+          && !batch.hasEnded()
+          && (scheduled.getLockPolicy().isQueued()
+              || !batch.scheduled.getLockPolicy().isQueued())) {
+        totalShare += batch.lockTableShare;
+        if (totalShare > 1) {
+          awaitPredecessor(batch);
+        }
+      }
+    }
   }
 
   private boolean hasEnded() {

@@ -12,6 +12,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.store.PartitionWriter;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.TombstoneStore;
 
@@ -66,7 +67,8 @@ public final class FastPath {
     }
     RowStore rows = transaction.getRowStore(schemaVersion);
     if (!deletes.isEmpty()) {
-      List<Change> skippedDeletes = rows.deleteRows(deletes);
+      List<Change> skippedDeletes =
+          writeStoredRows(transaction, table, deletes, RowStore::deleteRows);
       TombstoneStore tombstones = transaction.getTombstoneStore(schemaVersion);
       List<Change> deleted = excludeKeys(deletes, skippedDeletes);
       if (!tryReserveAppend(transaction, deleted) || !tombstones.tryAppendTombstones(deleted)) {
@@ -75,7 +77,13 @@ public final class FastPath {
       skipped.addAll(skippedDeletes);
     }
     if (!updates.isEmpty()) {
-      skipped.addAll(rows.forSuccessors(updates).updateRows(updates, transaction.getArrivals()));
+      skipped.addAll(
+          writeStoredRows(
+              transaction,
+              table,
+              updates,
+              (store, part) ->
+                  store.forSuccessors(part).updateRows(part, transaction.getArrivals())));
     }
     if (!inserts.isEmpty()) {
       boolean isAppended =
@@ -90,6 +98,14 @@ public final class FastPath {
               transaction.getTombstoneStore(schemaVersion),
               excludeKeys(inserts, skippedInserts)));
     }
+  }
+
+  private static List<Change> writeStoredRows(
+      ApplyTransaction transaction, Table table, List<Change> changes, PartitionWriter.Write write)
+      throws SQLException {
+    return PartitionWriter.isWorthwhile(table)
+        ? PartitionWriter.writeRows(transaction.getConnection(), table, changes, write)
+        : write.writeRows(transaction.getRowStore(table.schemaVersion()), changes);
   }
 
   private static boolean tryReserveAppend(ApplyTransaction transaction, List<Change> changes) {

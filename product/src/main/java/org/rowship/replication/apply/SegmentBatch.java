@@ -27,6 +27,7 @@ final class SegmentBatch implements ApplyJob {
   private static final Arrival NO_ARRIVAL = new Arrival(0, 0);
 
   private final SegmentStore store;
+  private final LockTable lockTable;
   private final ScheduledBatch scheduled;
   private final BatchOrder order;
 
@@ -39,10 +40,12 @@ final class SegmentBatch implements ApplyJob {
 
   SegmentBatch(
       SegmentStore store,
+      LockTable lockTable,
       ScheduledBatch scheduled,
       VersionVector applied,
       List<SegmentBatch> predecessors) {
     this.store = store;
+    this.lockTable = lockTable;
     this.scheduled = scheduled;
     order = new BatchOrder(scheduled, predecessors.stream().map(batch -> batch.order).toList());
     VersionVector.Builder known = applied.toBuilder();
@@ -117,6 +120,7 @@ final class SegmentBatch implements ApplyJob {
       if (scheduled.followsDependencies()) {
         transaction.getChecks().skipDependencyWaits();
       }
+      order.setLockTableShare(lockTable.computeShare(transaction.getCatalog(), changes));
       WriterCheck.checkChanges(transaction, changes);
       transaction.saveLateValues(changes);
       ApplyPipeline.applyChanges(

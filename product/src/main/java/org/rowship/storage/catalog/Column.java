@@ -60,7 +60,7 @@ public record Column(
   }
 
   /** Returns whether the type below any domains is {@code text} or {@code varchar}. */
-  boolean isString() {
+  public boolean isString() {
     return STRING_TYPES.contains(baseType);
   }
 

@@ -23,6 +23,18 @@ public record Table(
     return scope.keyIndexes().stream().map(schemaVersion.keyColumns()::get).toList();
   }
 
+  /** Returns this table for statements on its partition {@code partitionName}. */
+  public Table toPartition(String partitionName) {
+    return new Table(
+        schemaVersion.toShadow(partitionName),
+        token,
+        tokenCondition,
+        observesEachChange,
+        writeTraits,
+        scope,
+        writers);
+  }
+
   public int id() {
     return schemaVersion.tableId();
   }

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *     the statement's MVCC snapshot because it is not volatile
  * @param arbiterName the primary key's name, if {@code ON CONFLICT} could infer a deferrable
  *     constraint too
+ * @param relationCount the number of its partitions and indexes, which a statement by key locks
  */
 public record WriteTraits(
     Set<String> uniqueColumnNames,
     boolean hasStatementTrigger,
     boolean hasEarlyTrigger,
-    @Nullable String arbiterName) {
+    @Nullable String arbiterName,
+    int relationCount) {
   /** Select list items for the replicated table {@code t}. */
   static final String COLUMNS =
       """
@@ -33,7 +35,8 @@ public record WriteTraits(
       EXISTS (SELECT FROM (SELECT * FROM pg_trigger g WHERE g.tgrelid = ANY (tree.members) AND g.tgenabled IN ('A', 'R') OFFSET 0) g JOIN pg_proc p ON p.oid = g.tgfoid
         WHERE (g.tgtype & 2 <> 0 OR p.provolatile <> 'v') AND p.pronamespace <> 'rowship'::regnamespace) AS has_early_trigger,
       (SELECT k.conname FROM pg_constraint k WHERE k.conrelid = t.relation AND k.contype = 'p'
-        AND EXISTS (SELECT FROM pg_index i WHERE i.indrelid = t.relation AND NOT i.indimmediate OFFSET 0)) AS arbiter_name
+        AND EXISTS (SELECT FROM pg_index i WHERE i.indrelid = t.relation AND NOT i.indimmediate OFFSET 0)) AS arbiter_name,
+      (SELECT sum(1 + (SELECT count(*) FROM pg_index i WHERE i.indrelid = member_id))::int FROM unnest(tree.members) member_id) AS relation_count
       """;
 
   static WriteTraits read(ResultSet row) throws SQLException {
@@ -41,6 +44,7 @@ public record WriteTraits(
         Set.of((String[]) row.getArray("unique_columns").getArray()),
         row.getBoolean("has_statement_trigger"),
         row.getBoolean("has_early_trigger"),
-        row.getString("arbiter_name"));
+        row.getString("arbiter_name"),
+        row.getInt("relation_count"));
   }
 }

@@ -8,6 +8,8 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
@@ -25,6 +27,26 @@ class BatchOrderTest {
     BatchOrder first = new BatchOrder(createQueuedBatch(1), List.of());
     first.releaseEdits(createEdits(1, 3), edits -> {}, null);
     BatchOrder second = new BatchOrder(createQueuedBatch(2), List.of(first));
+    assertThat(countEarlyEdits(first, second)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.4, 2", "0.6, 0"})
+  void batchWritesNothingWhileEarlierOnesFillTheLockTable(double share, int expectedEditCount)
+      throws Exception {
+    BatchOrder first = new BatchOrder(createQueuedBatch(1), List.of());
+    first.setLockTableShare(share);
+    first.releaseEdits(createEdits(1), edits -> {}, null);
+    BatchOrder second = new BatchOrder(createQueuedBatch(2), List.of(first));
+    second.setLockTableShare(share);
+
+    assertThat(countEarlyEdits(first, second)).isEqualTo(expectedEditCount);
+  }
+
+  /**
+   * Returns how many of the edits of rows 2 and 3 {@code second} writes before {@code first} ends.
+   */
+  private static int countEarlyEdits(BatchOrder first, BatchOrder second) throws Exception {
     List<RowEdit> written = new CopyOnWriteArrayList<>();
     FutureTask<Boolean> task =
         new FutureTask<>(
@@ -40,8 +62,8 @@ class BatchOrderTest {
     int earlyEditCount = written.size();
     first.releaseSuccessors(true);
     task.get();
-    assertThat(earlyEditCount).isZero();
     assertThat(written).hasSize(2);
+    return earlyEditCount;
   }
 
   private static ScheduledBatch createQueuedBatch(int channel) {
