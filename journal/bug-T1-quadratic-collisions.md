@@ -41,3 +41,18 @@ table, and reads the counters after the agent's backends have ended. Its limit n
 **Open.** By reading, the SQL routines that merge or resolve a conflict, the capture triggers and the search for an orphan's parent still use plain equality.
 
 **Cost.** For a composite key, planning these statements reads the table's indexes. Not measured.
+
+## An index on several key columns
+
+**Cause.** No equality can make the planner expect more than one row from such an index, so its cost equals the primary key's.
+
+**Fix.** If the table has one, apply's conditional updates and deletes find the first row at or after the key, in the order of the whole key, and write it by its `ctid`
+if it has that key. Only the primary key's index has that order. The case's update of 50,000 rows now reads 52,000 index entries.
+
+What failed: with an index on the first and the last key column, the planner sorted that index's rows incrementally, and `StalePlanIT` read 654,694 entries.
+Apply now disables incremental sorts, and other sessions keep the old condition.
+
+**Open.** A `ctid` misses a row that is replaced during the statement. That suits a write that requires the base anyway, but not the locking reads of the slow path and
+of replica triggers. It also prunes no partition. Comparisons still use the old condition.
+
+**Cost.** One more fetch of each row in such a table. Not measured.

@@ -19,3 +19,14 @@ CREATE OR REPLACE FUNCTION rowship.add_planner_cost(value anyelement) RETURNS an
 BEGIN
   RETURN value;
 END $$;
+
+-- Returns whether an index of a table without partitions has several columns of its primary key, but not all.
+-- An incremental sort could give such an index the key's order, so only a session without it qualifies.
+CREATE OR REPLACE FUNCTION rowship.needs_key_order(relation regclass, key_names text[]) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN NOT current_setting('enable_incremental_sort')::boolean
+    AND EXISTS (SELECT FROM pg_index JOIN pg_class c ON c.oid = indrelid WHERE indrelid = relation AND relkind = 'r' AND (
+      SELECT count(*) BETWEEN 2 AND cardinality(key_names) - 1
+      FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) AND attname::text = ANY (key_names)));
+END $$;

@@ -24,12 +24,14 @@ class StalePlanIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\ndepot: {id: 2, parent: head}",
-              "item: {}\nscan: {}\nbatch_first: {}\nbatch_middle: {}\nbatch_last: {}\nbatch_token: {token: true}\nbatch_tree: {}",
+              "item: {}\nscan: {}\nbatch_first: {}\nbatch_middle: {}\nbatch_last: {}\nbatch_token: {token: true}\nbatch_tree: {}\nwide_key: {}",
               """
               CREATE TABLE item (id int PRIMARY KEY, name text); CREATE TABLE scan (id int PRIMARY KEY, name text);
               CREATE TABLE batch_first (id int, batch text, name text, PRIMARY KEY (batch, id)); CREATE INDEX ON batch_first (batch);
               CREATE TABLE batch_middle (id int, batch text, name text, gate int DEFAULT 0, PRIMARY KEY (id, batch, gate)); CREATE INDEX ON batch_middle (batch);
               CREATE TABLE batch_last (id int, batch text, name text, PRIMARY KEY (id, batch)); CREATE INDEX ON batch_last (batch);
+              CREATE TABLE wide_key (id int, batch text, gate int, name text, PRIMARY KEY (id, batch, gate));
+              CREATE INDEX ON wide_key (batch, gate); CREATE INDEX ON wide_key (id, gate);
               CREATE TABLE batch_token (LIKE batch_last INCLUDING INDEXES);
               CREATE TABLE batch_tree (LIKE batch_last INCLUDING INDEXES, code int UNIQUE, parent_code int REFERENCES batch_tree (code))
               """)
@@ -59,12 +61,7 @@ class StalePlanIT {
   /** The statistics say that no two rows share a batch. */
   @Test
   void probesThePrimaryKeyBesideAnIndexOnPartOfIt() throws Exception {
-    // Anti-entropy's range scans may use these indexes, at any time.
-    for (String office : cluster.getOfficeNames()) {
-      cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
-      cluster.kill(office, ProcessKind.AGENT);
-    }
-    cluster.getCluster().startAll();
+    stopAntiEntropy();
     executeForBatchTables("head", "INSERT INTO %s SELECT n, n FROM generate_series(1, 5000) n");
     executeForBatchTables("head", "ANALYZE %s");
     executeForBatchTables("head", "INSERT INTO %s SELECT -n, 'new' FROM generate_series(1, 500) n");
@@ -91,6 +88,38 @@ class StalePlanIT {
     assertThat(entryCount)
         .as("%s", cluster.queryStrings("head", "SELECT (relname, idx_tup_read) " + BATCH_INDEXES))
         .isLessThan(10_000);
+  }
+
+  /** The statistics say that any two of the three key columns identify a row. */
+  @Test
+  void probesThePrimaryKeyBesideIndexesOnSeveralOfItsColumns() throws Exception {
+    stopAntiEntropy();
+    cluster.execute(
+        "head",
+        "INSERT INTO wide_key SELECT n, n, n FROM generate_series(1, 5000) n; ANALYZE wide_key");
+    cluster.execute(
+        "head", "INSERT INTO wide_key SELECT -n, 'new', 0 FROM generate_series(1, 500) n");
+    cluster.execute("head", "INSERT INTO wide_key SELECT 0, n, 0 FROM generate_series(1, 500) n");
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "UPDATE wide_key SET name = 'updated' WHERE gate = 0");
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "DELETE FROM wide_key WHERE gate = 0");
+
+    assertThat(
+            readHeadCounter(
+                cluster,
+                "SELECT sum(idx_tup_read) FROM pg_stat_user_indexes WHERE relname = 'wide_key' AND indexrelname <> 'wide_key_pkey'"))
+        .isLessThan(10_000);
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM wide_key")).isEqualTo(5000);
+  }
+
+  /** Anti-entropy's range scans may use an index on part of a key, at any time. */
+  private static void stopAntiEntropy() throws Exception {
+    for (String office : cluster.getOfficeNames()) {
+      cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
+      cluster.kill(office, ProcessKind.AGENT);
+    }
+    cluster.getCluster().startAll();
   }
 
   private static void executeForBatchTables(String office, String format) throws SQLException {

@@ -30,7 +30,7 @@ final class ApplyWorker implements AutoCloseable {
       SET session_replication_role = replica; SET synchronous_commit = off; SET plan_cache_mode = force_generic_plan;
       SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
       SET enable_material = off; SET enable_memoize = off; SET max_parallel_workers_per_gather = 0; SET work_mem = '16MB';
-      SET deadlock_timeout = 1; SET lock_timeout =\s
+      SET enable_incremental_sort = off; SET deadlock_timeout = 1; SET lock_timeout =\s
       """
           + LockPolicy.TIMEOUT_MILLIS;
 

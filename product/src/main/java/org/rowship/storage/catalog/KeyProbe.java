@@ -49,6 +49,35 @@ public record KeyProbe(SchemaVersion schemaVersion, List<String> values) {
   }
 
   /**
+   * Like {@link #getCondition} for a join, but may miss a row that another transaction has replaced
+   * since the statement began. It suits a write that requires the row's version anyway.
+   *
+   * <p>An index on several key columns can promise one row even for {@link #getKeyRange}. So this
+   * finds the first row in the order of the whole key, which only the primary key's index has.
+   */
+  public String getVersionCondition() {
+    List<Column> columns = schemaVersion.keyColumns();
+    if (columns.size() < 3 || !columns.stream().allMatch(Column::isScalar)) {
+      return getCondition(true);
+    }
+    return """
+        CASE WHEN rowship.needs_key_order(%1$s, %2$s)
+          THEN t.ctid = (SELECT p.ctid FROM %3$s p WHERE (%4$s) >= (%5$s) AND p.%6$s <= %7$s ORDER BY %4$s LIMIT 1)
+            AND ((%8$s) = (%5$s)) IS TRUE
+          ELSE %9$s END"""
+        .formatted(
+            Sql.quoteLiteral(schemaVersion.tableName()),
+            formatNames(columns),
+            schemaVersion.tableName(),
+            schemaVersion.joinKeyColumns("p.%s", ", "),
+            String.join(", ", values),
+            columns.get(0).getQuotedName(),
+            values.get(0),
+            schemaVersion.joinKeyColumns("t.%s", ", "),
+            getCondition(true));
+  }
+
+  /**
    * The planner keeps {@code condition} if an index on part of the key has one of {@code columns}.
    */
   private String chooseIfIndexed(List<Column> columns, String condition, String equality) {

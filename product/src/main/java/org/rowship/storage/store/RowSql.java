@@ -146,7 +146,7 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
         + write
         + relation.toSql()
         + " WHERE "
-        + getKeyMatch()
+        + KeyProbe.forWireKey(schemaVersion).getVersionCondition()
         + " AND "
         + condition
         + " RETURNING u.n) SELECT array_agg(n) FROM written";
