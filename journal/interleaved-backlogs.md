@@ -37,12 +37,25 @@ A single backlog without collisions never enters this code. No format changes, s
   it needs is merely running.
 - A batch of 32,000 changes collides at its end, where some channels lack their next segment. Bisecting it wrote 2.4 million rows for 480,000, and took
   twice as long as no ordering at all. Now its first half is written as one net effect, and the rest in parts of 2,000.
+- Under a replica trigger, a channel whose next change waited for its base counted as blocked. A cycle through it then ended only by timeouts, which no test without
+  a trigger showed. The fault test's schema has one. The search now follows that wait, like a token transfer's.
 
 ## Measurements
 
-Four cores held all offices, at a load average of 58 to 144 on 32 cores, with one run each. The CPU time is the returning office's.
+Four cores held all offices, at a load average of 58 to 203 on 32 cores, so the times are rough. Each figure is one run. The CPU time is the returning office's.
+Except in the first row, each build replayed a copy of the same backlog, with agents that had just started.
 
-| Backlog | Before | Bounded reads alone | With causal order |
-|---|---|---|---|
-| 450,000 changes of rows in turns | 43 s, 58 s of CPU | 15 s, 19 s of CPU; after a restart 26 s, 28 s of CPU | After a restart 11 s, 15 s of CPU |
-| 960,000 changes that pass unique values among 4 offices | | 65 s, 123 s of CPU | 36 s, 56 s of CPU |
+| Backlog | Bounded reads alone | With causal order |
+|---|---|---|
+| Y2's case with 450,000 changes. Before: 43 s and 58 s of CPU; one editor: 4 s and 9 s | 15 s, 19 s of CPU | |
+| The same after a restart | 26 s, 28 s of CPU, 75,000 missing bases | 11 s, 15 s of CPU, 5,000 |
+| 9 million changes, 3 million of them in turns; snapshot transfers disabled in the build | | 48 s, 106 s of CPU, no missing base, a peak of 220 MiB |
+| 1,056,000 changes of 4 offices, one in 11 in turns; two runs | 18 and 20 s, 33 and 29 s of CPU | 16 and 20 s, 23 and 27 s of CPU |
+| 960,000 changes that pass unique values among 4 offices | 65 s, 123 s of CPU | 36 s, 56 s of CPU |
+| 6,000 small transactions that pass unique values among 5 offices, under a replica trigger | Over 100 s | Over 100 s; 11 s once the search followed the trigger's waits |
+
+The 9 million took 12 µs of CPU a change, and one editor's 900,000 took 13 before. The unchanged build chose a snapshot transfer for them, which took 34 s.
+
+**What stands in the way.** After a collision, a table with unique values is written on one connection, at about 25,000 changes a second. Joined segments have
+lost their transactions' boundaries, so each large batch still ends with provisional evictions: 11,561 in the run above, against 144,381. A backlog of ten times
+T302's case was not run; at that rate its replay would take over 5 minutes. The plain catch-up was not timed again.

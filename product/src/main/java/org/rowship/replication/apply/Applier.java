@@ -115,7 +115,12 @@ public final class Applier {
     baseGate = new BaseGate(origin, catalogs::get, log.getStore());
     gates.add(baseGate);
     scheduler.setDependencyReader(
-        new DependencyReader(log.getStore(), constraints::getBlockingChannel));
+        new DependencyReader(
+            log.getStore(),
+            channel -> {
+              int baseChannel = baseGate.getBlockingChannel(channel);
+              return baseChannel == channel ? constraints.getBlockingChannel(channel) : baseChannel;
+            }));
     LockMonitor lockMonitor = new LockMonitor();
     ApplyWorker.Context context =
         new ApplyWorker.Context(origin, catalogs, topology, applied, constraints, lockMonitor);

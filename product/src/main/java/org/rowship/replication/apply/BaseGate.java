@@ -63,6 +63,12 @@ public final class BaseGate implements SegmentGate {
     return waitsByChannel.values().stream().map(Wait::base).collect(Collectors.toSet());
   }
 
+  /** Returns the channel of the base for which {@code channel} waits, or else its argument. */
+  int getBlockingChannel(int channel) {
+    Wait wait = waitsByChannel.get(channel);
+    return wait == null ? channel : wait.base().getOfficeId();
+  }
+
   /** Lets the {@code examined} changes pass without the bases that {@code surviving} lacks. */
   public void recordSurvivingChanges(VersionVector examined, VersionVector surviving) {
     survey = new Survey(examined, surviving);

@@ -232,7 +232,7 @@ final class CausalBatcher {
       Set<Integer> neededChannels;
 
       if (candidate == null) {
-        // A token transfer needs a commit of its base's channel.
+        // A token transfer, or a change under a replica trigger, needs a commit of its base.
         int blockingId = reader.getBlockingChannel(id);
         boolean isBusy = isBusyBriefly(id) || isBusyBriefly(blockingId);
         neededChannels = isBusy || blockingId == id ? Set.of() : Set.of(blockingId);

@@ -34,8 +34,8 @@ public final class DependencyReader {
   private final Map<Integer, Inspection> inspections = new HashMap<>();
 
   /**
-   * @param getBlockingChannel returns the channel for which a channel's token transfers wait, or
-   *     its argument
+   * @param getBlockingChannel returns the channel for which a gate delays a channel, or its
+   *     argument
    */
   public DependencyReader(SegmentStore store, IntUnaryOperator getBlockingChannel) {
     this.store = store;
