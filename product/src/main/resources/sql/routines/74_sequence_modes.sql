@@ -64,9 +64,11 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
       -- A sequence from a schema dump gives its first value whatever its increment.
       OR CASE WHEN mode = 'ranged' THEN seqmin <> rowship.get_range_start() ELSE pg_sequence_last_value(sequence) IS NULL END)
     AND (current_mode = 'ranged' OR NOT (SELECT rowship.has_narrow_keys(tables)) OR NOT rowship.has_narrow_keys(relations))
-    AND CASE WHEN current_mode = 'ranged' OR relations IS NOT NULL THEN true ELSE sequence NOT IN (
-      SELECT sequence FROM rowship.list_sequence_links() JOIN pg_attribute ON (attrelid, attnum) = (relation, column_number)
-      WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)) END;
+    -- A local table's sequence must fit into its columns, and into those that reference them.
+    AND CASE WHEN mode IS NULL OR current_mode = 'ranged' OR relations IS NOT NULL THEN true ELSE NOT EXISTS (
+      SELECT FROM rowship.list_sequence_links() l JOIN pg_attribute ON (attrelid, attnum) = (relation, column_number)
+      WHERE CASE WHEN l.sequence = target.sequence THEN (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)
+        OR rowship.has_narrow_keys(ARRAY[relation]) END) END;
 $$;
 
 CREATE OR REPLACE FUNCTION rowship.assign_sequence_modes(tables regclass[]) RETURNS void

@@ -352,6 +352,42 @@ final class SequenceRangeIT {
   }
 
   @Test
+  void declaredSequenceGetsNoRangeBesideANarrowReference() throws Exception {
+    try (Connection connection = cluster.connectAsAdmin("head")) {
+      connection.setAutoCommit(false);
+      Sql.execute(
+          connection,
+          """
+          CREATE TABLE public.draft (id bigserial PRIMARY KEY); CREATE TABLE public.draft_line (draft_id int REFERENCES public.draft);
+          COMMENT ON SEQUENCE public.draft_id_seq IS 'rowship: ranged'
+          """);
+      String pendingModes =
+          "SELECT mode FROM rowship.find_pending_modes(rowship.list_root_tables()) WHERE sequence = 'public.draft_id_seq'::regclass";
+      assertThat(Sql.queryStrings(connection, pendingModes)).isEmpty();
+      Sql.execute(connection, "ALTER TABLE public.draft_line ALTER draft_id TYPE bigint");
+      assertThat(Sql.queryStrings(connection, pendingModes)).containsExactly("ranged");
+    }
+  }
+
+  @Test
+  void removalRestoresAnIdentityThatIsDeclaredRanged() throws Exception {
+    applyMigration(
+        "CREATE TABLE permit (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY); COMMENT ON SEQUENCE permit_id_seq IS 'rowship: ranged'");
+    addTables("permit");
+    cluster.runCommand("table", "remove", "permit").assertSuccess();
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(
+              cluster.queryString(
+                  office,
+                  "SELECT attidentity FROM pg_attribute WHERE attrelid = 'permit'::regclass AND attname = 'id'"))
+          .isEqualTo("a");
+      assertThat(cluster.queryLong(office, "INSERT INTO permit DEFAULT VALUES RETURNING id"))
+          .isOne();
+    }
+  }
+
+  @Test
   void tableAddSendsTheDeclarationsOfTheHeadOffice() throws Exception {
     applyMigration(
         """

@@ -130,7 +130,7 @@ public final class Uninstaller {
     FirstCopyGuard.removePolicies(connection);
     for (Table table : tables) {
       new StagedRowRemoval(connection, table, 0).removeRows(catalog, true);
-      TableRemover.removeTable(connection, table, false);
+      TableRemover.removeTable(connection, table);
     }
     SerialColumns.grantDrawnSequences(connection);
     String setAsideTable = exportLoggedRows();

@@ -540,7 +540,7 @@ final class MigrationTransaction {
       DiscardedLosers.saveRows(connection, version, table);
       FirstCopyGuard.removePolicies(connection, List.of(table));
       RemovedRows.removeStagedRows(connection, catalog, table, version, change.isForcedRemoval());
-      TableRemover.removeTable(connection, table, true);
+      TableRemover.removeTable(connection, table);
     }
     SchemaChange.Drain drain = change.drain();
     if (drain != null) {

@@ -38,7 +38,7 @@ public final class SerialColumns {
   private static final String IS_SEQUENCE_SHARED =
       """
       SELECT EXISTS (SELECT FROM rowship.get_sequence_uses(array_remove(rowship.list_root_tables(), ?::regclass))
-        WHERE sequence = ?::regclass AND mode <> 'local') OR ? AND rowship.is_declared_ranged(?::regclass)
+        WHERE sequence = ?::regclass AND mode <> 'local')
       """;
 
   private static final String MODE_REMOVAL =
@@ -177,11 +177,9 @@ public final class SerialColumns {
 
   /**
    * Each restored sequence continues above its values from before the set-up. One that feeds
-   * another replicated table keeps its mode. With {@code keepsDeclaredRanges}, so does one that is
-   * declared {@code ranged}.
+   * another replicated table keeps its mode.
    */
-  static void restoreColumns(Connection connection, String table, boolean keepsDeclaredRanges)
-      throws SQLException {
+  static void restoreColumns(Connection connection, String table) throws SQLException {
     List<AdaptedColumn> columns =
         Sql.query(
             connection,
@@ -195,8 +193,7 @@ public final class SerialColumns {
       if (column.restoreAction().equals(SET_ALWAYS)) {
         alterColumn(connection, table, column.name(), SET_ALWAYS);
       } else if (sequence != null
-          && Sql.queryBoolean(
-              connection, IS_SEQUENCE_SHARED, table, sequence, keepsDeclaredRanges, sequence)) {
+          && Sql.queryBoolean(connection, IS_SEQUENCE_SHARED, table, sequence)) {
         setKeyDefault(connection, table, column.name(), sequence);
       } else {
         restoreKey(connection, table, column);
@@ -228,6 +225,11 @@ public final class SerialColumns {
     } else {
       if (isIdentity) {
         Sql.executeGenerated(connection, SEQUENCE_REMOVAL, table, column.name());
+        // The declaration ends with the sequence, whose name the identity takes again.
+        Sql.update(
+            connection,
+            "UPDATE rowship.head_sequence SET is_declared = false WHERE name = ?",
+            column.sequence());
       }
       alterColumn(connection, table, column.name(), column.restoreAction());
       if (!isIdentity) {

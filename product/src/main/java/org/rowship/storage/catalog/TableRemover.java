@@ -31,10 +31,9 @@ public final class TableRemover {
 
   private TableRemover() {}
 
-  public static void removeTable(Connection connection, Table table, boolean keepsDeclaredRanges)
-      throws SQLException {
+  public static void removeTable(Connection connection, Table table) throws SQLException {
     RelaxedChecks.restoreChecks(connection, table.id());
-    SerialColumns.restoreColumns(connection, table.name(), keepsDeclaredRanges);
+    SerialColumns.restoreColumns(connection, table.name());
     Sql.executeGenerated(connection, CLEANUP_STATEMENTS, table.id());
     dropStampColumns(connection, table.name());
     Sql.call(connection, "SELECT rowship.validate_foreign_keys(?::regclass)", table.name());
