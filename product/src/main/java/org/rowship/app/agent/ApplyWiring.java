@@ -21,7 +21,7 @@ final class ApplyWiring {
     constraints =
         new Constraints(
             office.officeId, office.applied, office.claimConnection, office.catalogs.get());
-    constraintMonitor = new ConstraintMonitor(constraints, office.catalogs);
+    constraintMonitor = new ConstraintMonitor(constraints, office.catalogs, office.log);
     applier =
         new Applier(
             office.origin,

@@ -5,10 +5,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
@@ -20,12 +22,13 @@ import org.rowship.replication.constraint.ViolationStore.Scope;
 import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.log.ChannelStatus;
+import org.rowship.storage.log.SegmentLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the queued checks, and examines the open violations again after any change, local ones
- * included. Its work is proportional to those two, and an idle office only reads the definitions.
+ * Runs the queued checks, and examines the {@link AffectedViolations} again after any change, local
+ * ones included. An idle office only reads the definitions.
  */
 public final class ConstraintMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ConstraintMonitor.class);
@@ -66,11 +69,24 @@ public final class ConstraintMonitor {
           AND EXISTS (SELECT FROM rowship.violation v WHERE v.is_head AND v.cause = 'orphan' AND v.table_id = child.table_id OFFSET 0))
       """;
 
+  private static final String TABLES_WITH_VIOLATIONS =
+      "SELECT table_id FROM rowship.replicated_table t WHERE EXISTS (SELECT FROM rowship.violation v WHERE v.is_head AND v.cause = ? AND v.table_id = t.table_id OFFSET 0)";
+
+  /**
+   * Selects the tables with unreported evictions, or with refused ones if the parameter is true.
+   */
+  private static final String UNSETTLED_TABLES =
+      """
+      SELECT table_id FROM (SELECT table_id, cause FROM rowship.violation WHERE is_head AND NOT is_reported OFFSET 0) v WHERE cause = 'eviction'
+      UNION SELECT table_id FROM rowship.violation WHERE is_head AND return_error IS NOT NULL AND ?
+      """;
+
   /** Lock timeouts are expected under contention, so fewer failures than this are not reported. */
   private static final int REPORTED_FAILURE_COUNT = 10;
 
   private final Constraints constraints;
   private final CatalogCache catalogs;
+  private final AffectedViolations affected;
   private volatile VersionVector checkedVersionVector = VersionVector.EMPTY;
   private volatile VersionVector requestedVersionVector = VersionVector.EMPTY;
   private Constraints.@Nullable Definitions checkedDefinitions;
@@ -88,9 +104,10 @@ public final class ConstraintMonitor {
   private int failureCount;
   private volatile @Nullable ChannelStatus failure;
 
-  public ConstraintMonitor(Constraints constraints, CatalogCache catalogs) {
+  public ConstraintMonitor(Constraints constraints, CatalogCache catalogs, SegmentLog log) {
     this.constraints = constraints;
     this.catalogs = catalogs;
+    affected = new AffectedViolations(log);
   }
 
   /** Returns the applied changes whose reinstatements and reports are visible too. */
@@ -181,23 +198,26 @@ public final class ConstraintMonitor {
     Constraints.Definitions definitions = constraints.getDefinitions(connection, catalogs.get());
     if (!needsPass(definitions)) {
       return 0;
+    } else if (!definitions.equals(checkedDefinitions)) {
+      affected.requireFullPass();
     }
+    affected.beginPass(definitions, applied.subtract(checkedVersionVector));
     Sql.execute(connection, SETTINGS);
     catalogs.getApplicationSettings().applyToTransaction(connection);
     // Evictions come first, because they queue checks of their own.
     long startNanos = System.nanoTime();
-    hasPendingReturn = false;
-    settleViolations(connection, definitions, ViolationStore.EVICTION, applied);
+    settleEvictions(connection, definitions, applied);
     long settleNanos = System.nanoTime() - startNanos;
     runChecks(connection, definitions, true);
     runChecks(connection, definitions, false);
     startNanos = System.nanoTime();
-    settleViolations(connection, definitions, ViolationStore.ORPHAN, applied);
+    settleOrphans(connection, definitions, applied);
     AwaitedDependencies.deleteCovered(connection, applied.countByOffice());
     hasWork = new PendingChecks(connection).readLastId() != 0;
     commitIfCurrent(connection, definitions);
     retriesRefused = hasPendingReturn;
     if (!hasPendingReturn) {
+      affected.finishPass(connection);
       checkedVersionVector = applied;
     }
     checkedDefinitions = definitions;
@@ -220,31 +240,49 @@ public final class ConstraintMonitor {
     }
   }
 
-  private void settleViolations(
-      Connection connection,
-      Constraints.Definitions definitions,
-      String cause,
-      VersionVector applied)
+  private void settleEvictions(
+      Connection connection, Constraints.Definitions definitions, VersionVector applied)
       throws SQLException {
-    for (int tableId :
-        Sql.queryInts(
-            connection,
-            "SELECT DISTINCT table_id FROM rowship.violation WHERE is_head AND cause = ?",
-            cause)) {
-      TableConstraints table = definitions.tables().get(tableId);
-      if (table != null && cause.equals(ViolationStore.EVICTION)) {
+    hasPendingReturn = false;
+    List<Integer> unsettledTableIds = Sql.queryInts(connection, UNSETTLED_TABLES, retriesRefused);
+    for (TableConstraints table : listTables(connection, definitions, ViolationStore.EVICTION)) {
+      int tableId = table.schemaVersion().tableId();
+      if (affected.affectsEvictions(tableId) || unsettledTableIds.contains(tableId)) {
+        affected.addEvictedKeys(connection, tableId);
         Evictor evictor = new Evictor(connection, table, DependencyVector.EMPTY);
         evictor.settleEvictions(retriesRefused ? Scope.ALL_WITH_REFUSED : Scope.ALL, applied);
         evictor.getRejections().reportFailures(constraints.getRelaxer());
         hasPendingReturn |= evictor.getRejections().hasPendingReturn();
+        affected.addEvictedKeys(connection, tableId);
         if (evictor.mayHaveReinserted()) {
           table.lockOutWriters(connection);
         }
-      } else if (table != null) {
-        new OrphanChecker(connection, table, constraints.getOfficeId()).settleOrphans(applied);
+        commitIfCurrent(connection, definitions);
+      }
+    }
+  }
+
+  private void settleOrphans(
+      Connection connection, Constraints.Definitions definitions, VersionVector applied)
+      throws SQLException {
+    for (TableConstraints table : listTables(connection, definitions, ViolationStore.ORPHAN)) {
+      if (!new OrphanChecker(connection, table, constraints.getOfficeId())
+          .settleOrphans(
+              applied, affected.findOrphanKeys(connection, definitions.tables(), table))) {
+        affected.addTable(table.schemaVersion().tableId());
       }
       commitIfCurrent(connection, definitions);
     }
+  }
+
+  /** Returns the tables that have open violations with {@code cause}. */
+  private static List<TableConstraints> listTables(
+      Connection connection, Constraints.Definitions definitions, String cause)
+      throws SQLException {
+    return Sql.queryInts(connection, TABLES_WITH_VIOLATIONS, cause).stream()
+        .map(definitions.tables()::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Runs the checks of one type that were queued before the call. */
@@ -312,12 +350,15 @@ public final class ConstraintMonitor {
       Evictor evictor = new Evictor(connection, table, dependencyVector);
       List<Change> duplicates = evictor.findDuplicates(keys);
       if (!duplicates.isEmpty()) {
+        affected.addTable(table.schemaVersion().tableId());
         evictor.evictDuplicates(duplicates);
         evictor.settleEvictions(Scope.NEW, constraints.getApplied());
       }
     }
-    new OrphanChecker(connection, table, constraints.getOfficeId())
-        .checkRows(keys, dependencyVector);
+    List<RowKey> orphanKeys =
+        new OrphanChecker(connection, table, constraints.getOfficeId())
+            .checkRows(keys, dependencyVector);
+    affected.addKeys(table.schemaVersion().tableId(), orphanKeys);
   }
 
   private void commitIfCurrent(Connection connection, Constraints.Definitions definitions)

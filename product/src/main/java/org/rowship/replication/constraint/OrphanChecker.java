@@ -35,6 +35,7 @@ final class OrphanChecker {
   private final PendingChecks checks;
   private final int officeId;
   private boolean hasLocalDelete;
+  private boolean hasUndecidedEntry;
 
   /**
    * Rows without their values.
@@ -52,13 +53,17 @@ final class OrphanChecker {
     checks = new PendingChecks(connection);
   }
 
-  /** Adds an unreported entry for each orphan among {@code keys}, whose checks are still queued. */
-  void checkRows(List<Change> keys, DependencyVector dependencyVector) throws SQLException {
+  /**
+   * Adds an unreported entry for each orphan among {@code keys}, whose checks are still queued.
+   * Returns those orphans.
+   */
+  List<RowKey> checkRows(List<Change> keys, DependencyVector dependencyVector) throws SQLException {
     Result result = findOrphans(keys);
     if (!result.undecided().isEmpty()) {
       checks.addRows(result.undecided(), dependencyVector);
     }
     logOrphans(List.copyOf(result.orphans().keySet()));
+    return result.orphans().keySet().stream().map(Change::key).toList();
   }
 
   /**
@@ -74,10 +79,19 @@ final class OrphanChecker {
     }
   }
 
-  /** Deletes the entries of rows that are no longer orphans, and reports the certain ones. */
-  void settleOrphans(VersionVector applied) throws SQLException {
+  /**
+   * Deletes the entries of rows that are no longer orphans, and reports the certain ones. Returns
+   * false if an entry depends on an open transaction.
+   *
+   * @param keys the reported entries to examine, or null for all
+   */
+  boolean settleOrphans(VersionVector applied, @Nullable Set<RowKey> keys) throws SQLException {
     OrphanAcceptances acceptances = OrphanAcceptances.createAtHeadOffice(connection, table);
-    violations.forEachPage(Scope.ALL, page -> settlePage(page, applied, acceptances));
+    if (keys == null) {
+      violations.forEachPage(Scope.ALL, page -> settlePage(page, applied, acceptances));
+    } else {
+      violations.forEachPage(keys, page -> settlePage(page, applied, acceptances));
+    }
     // The first pass can add entries.
     violations.forEachPage(Scope.UNREPORTED, page -> settlePage(page, applied, acceptances));
     if (acceptances != null) {
@@ -86,6 +100,7 @@ final class OrphanChecker {
     if (hasLocalDelete) {
       queueWholeTable();
     }
+    return !hasUndecidedEntry;
   }
 
   /** Such a delete may be a change of an orphan's primary key, which format 2 did not queue. */
@@ -119,7 +134,7 @@ final class OrphanChecker {
         certain.add(entry.change());
       }
     }
-    cleared.removeIf(row -> undecided.contains(row.key()));
+    hasUndecidedEntry |= cleared.removeIf(row -> undecided.contains(row.key()));
     hasLocalDelete |= containsLocalDelete(cleared);
     violations.markReported(certain);
     // A local edit of an orphan's other columns is not queued, and leaves it an orphan.

@@ -1,14 +1,19 @@
 package org.rowship.replication.constraint;
 
+import com.google.common.collect.Iterables;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.codec.DependencyVectorCodec;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
@@ -139,17 +144,36 @@ final class ViolationStore {
 
   /** Passes the entries that are in {@code scope} at the call. Those of one key share a page. */
   void forEachPage(Scope scope, PageConsumer consumer) throws SQLException {
-    String isOpen = condition + " AND t.is_head";
     Sql.execute(
         connection,
-        PAGE_KEYS.formatted(PAGE_SIZE, PAGE_BYTES, tableName, isOpen + " AND " + scope.condition));
-    String query =
-        PAGE.formatted(
-            StoredChanges.LOSER_RECORD, tableName, isOpen, scope.condition, 2 * PAGE_BYTES);
+        PAGE_KEYS.formatted(
+            PAGE_SIZE, PAGE_BYTES, tableName, condition + " AND t.is_head AND " + scope.condition));
+    String query = formatPageQuery(scope);
     for (List<String> keys = fetchKeys(); !keys.isEmpty(); keys = fetchKeys()) {
       readPages(keys.get(0), query, consumer);
     }
     Sql.execute(connection, "CLOSE violation_pages");
+  }
+
+  /** Passes the open entries of {@code keys}. */
+  void forEachPage(Set<RowKey> keys, PageConsumer consumer) throws SQLException {
+    for (List<RowKey> page : Iterables.partition(keys, PAGE_SIZE)) {
+      readPages(
+          page.stream()
+              .map(key -> "\\\\x" + HexFormat.of().formatHex(key.image()))
+              .collect(Collectors.joining(",", "{", "}")),
+          formatPageQuery(Scope.ALL),
+          consumer);
+    }
+  }
+
+  private String formatPageQuery(Scope scope) {
+    return PAGE.formatted(
+        StoredChanges.LOSER_RECORD,
+        tableName,
+        condition + " AND t.is_head",
+        scope.condition,
+        2 * PAGE_BYTES);
   }
 
   /** Passes the entries of the array {@code keys}, as one page unless they have grown. */
