@@ -9,10 +9,14 @@ import org.postgresql.util.ServerErrorMessage;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Handles the materialized views of a script, whose rows and population differ between offices. */
 final class MaterializedViews {
+  private static final Logger LOG = LoggerFactory.getLogger(MaterializedViews.class);
   private static final String FEATURE_NOT_SUPPORTED = "0A000";
+  private static final String UNPOPULATED_SOURCE = "55000";
 
   /**
    * Has each view that {@code %s} selects, and the relations that it reads. The depth orders a view
@@ -85,11 +89,40 @@ final class MaterializedViews {
     }
   }
 
+  /**
+   * Refreshes the views of a migration that the head office has committed. One whose query fails
+   * for this office's rows becomes unpopulated, and so does each view that reads it.
+   */
+  static void refreshOrClearViews(Connection connection) throws SQLException {
+    for (String name : Sql.queryStrings(connection, FILLED_VIEWS)) {
+      Savepoint start = connection.setSavepoint();
+      try {
+        refreshView(connection, name, true);
+      } catch (SQLException e) {
+        if (!ViolatingRows.isViolation(e) && !SqlStates.hasState(e, UNPOPULATED_SOURCE)) {
+          throw e;
+        }
+        connection.rollback(start);
+        refreshView(connection, name, false);
+        LOG.warn(
+            "the materialized view {} is unpopulated, because its query fails: {}; correct the rows in 'rowship conflict list', and refresh it",
+            name,
+            e.getMessage());
+      }
+      connection.releaseSavepoint(start);
+    }
+  }
+
   /** Without {@code hasRows}, the views become unpopulated, as they are after a join. */
   static void refreshViews(Connection connection, boolean hasRows) throws SQLException {
     for (String name : Sql.queryStrings(connection, FILLED_VIEWS)) {
-      ApplicationSettings.executeScript(
-          connection, "REFRESH MATERIALIZED VIEW " + name + (hasRows ? "" : " WITH NO DATA"));
+      refreshView(connection, name, hasRows);
     }
+  }
+
+  private static void refreshView(Connection connection, String name, boolean hasRows)
+      throws SQLException {
+    ApplicationSettings.executeScript(
+        connection, "REFRESH MATERIALIZED VIEW " + name + (hasRows ? "" : " WITH NO DATA"));
   }
 }

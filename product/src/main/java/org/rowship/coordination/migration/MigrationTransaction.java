@@ -135,9 +135,10 @@ final class MigrationTransaction {
     if (!copies.isEmpty()) {
       MovedRowGuard.installChecks(connection);
     }
-    boolean hasRows = LocalState.hasRows(connection);
-    if (!hasRows || !copies.isEmpty()) {
-      MaterializedViews.refreshViews(connection, hasRows);
+    if (!LocalState.hasRows(connection)) {
+      MaterializedViews.refreshViews(connection, false);
+    } else if (!copies.isEmpty()) {
+      MaterializedViews.refreshOrClearViews(connection);
     }
     DiscardedValues.recordDiscardedColumns(connection, migration, catalog);
     finishChange();
