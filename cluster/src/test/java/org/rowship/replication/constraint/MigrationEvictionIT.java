@@ -1,5 +1,6 @@
 package org.rowship.replication.constraint;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.testing.Waits.waitUntilAsserted;
 
@@ -7,13 +8,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.testing.TestCluster;
 
-/** Migrations meet rows that are or become evicted. Each test has its own tables. */
+/**
+ * Migrations meet rows that violate their constraints or are evicted. Each test has its own tables.
+ */
 class MigrationEvictionIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\ndepot: {id: 2, parent: head}",
-              "invoice: {}\nparcel: {}\nticket: {}",
+              "invoice: {}\nparcel: {}\nticket: {}\ncargo: {}\ncustomer: {}\nsupplier: {}",
               """
               CREATE TABLE invoice (id int PRIMARY KEY, code text, amount int);
               CREATE TABLE total (incremental_sum int, recomputed_sum int, delete_count int); INSERT INTO total VALUES (0, 0, 0);
@@ -29,6 +32,9 @@ class MigrationEvictionIT {
               CREATE CONSTRAINT TRIGGER sum_amounts AFTER INSERT OR UPDATE OR DELETE ON invoice INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION sum_amounts();
               ALTER TABLE invoice ENABLE ALWAYS TRIGGER add_amount, ENABLE ALWAYS TRIGGER sum_amounts;
               CREATE DOMAIN price AS int; CREATE TABLE parcel (id int PRIMARY KEY, code text UNIQUE, price price, kg int, label text);
+              CREATE TABLE cargo (id int PRIMARY KEY, kg int);
+              CREATE TABLE customer (id int PRIMARY KEY, email text); CREATE TABLE customer_note (customer_id int);
+              CREATE TABLE supplier (id int PRIMARY KEY, email text); CREATE TABLE supplier_note (supplier_id int);
               CREATE TABLE ticket (id int PRIMARY KEY, code text);
               """)
           .withOtherPostgres("depot");
@@ -85,6 +91,49 @@ class MigrationEvictionIT {
           assertEverywhere(cluster, "SELECT id FROM ticket", "2");
         });
     cluster.waitUntilConverged();
+  }
+
+  @Test
+  void leavesAViewUnpopulatedWhoseQueryFailsForAViolatingRow() throws Exception {
+    runOffline(
+        "INSERT INTO cargo VALUES (1, 0)",
+        """
+        ALTER TABLE cargo ADD CHECK (kg > 0), ADD note text;
+        CREATE MATERIALIZED VIEW cargo_rate AS SELECT 1 / kg AS rate FROM cargo; CREATE MATERIALIZED VIEW cargo_rate_copy AS TABLE cargo_rate;
+        CREATE MATERIALIZED VIEW cargo_count AS SELECT count(*) FROM cargo""");
+    assertEverywhere(cluster, "SELECT id FROM cargo", "1");
+    assertThat(
+            cluster.queryStrings(
+                "depot",
+                "SELECT matviewname FROM pg_matviews WHERE ispopulated AND schemaname = 'public'"))
+        .containsExactly("cargo_count");
+    assertThat(cluster.queryString("depot", "TABLE cargo_count")).isEqualTo("1");
+  }
+
+  @Test
+  void dropsARelaxedNotNullAfterALocalForeignKey() throws Exception {
+    runOffline(
+        "INSERT INTO customer VALUES (1, NULL); INSERT INTO customer_note VALUES (1)",
+        "ALTER TABLE customer ALTER email SET NOT NULL");
+    applyMigration(
+        "ALTER TABLE customer_note ADD FOREIGN KEY (customer_id) REFERENCES customer; ALTER TABLE customer ALTER email DROP NOT NULL");
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "INSERT INTO customer VALUES (2, NULL)");
+  }
+
+  @Test
+  void addsALocalForeignKeyThatReferencesDuplicates() throws Exception {
+    cluster.execute("head", "INSERT INTO supplier VALUES (1, 'a')");
+    runOffline(
+        "INSERT INTO supplier VALUES (2, 'a'); INSERT INTO supplier_note VALUES (1), (2)",
+        """
+        ALTER TABLE supplier ADD UNIQUE (email);
+        ALTER TABLE supplier_note ADD CONSTRAINT noted FOREIGN KEY (supplier_id) REFERENCES supplier (id), ADD body text; -- Two clauses""");
+    assertEverywhere(cluster, "SELECT id FROM supplier", "2");
+    cluster.waitUntilValue(
+        "depot",
+        "SELECT count(*) FROM rowship.local_foreign_key WHERE has_orphans AND name LIKE '%noted'",
+        1);
   }
 
   /** Rows 1 and 3 precede and follow row 2, which needs two relaxed checks. */

@@ -8,11 +8,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.database.SqlTokens;
+import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.RelaxedChecks;
 
 /**
  * Runs a script at an office that lacks its first copy, or while a {@link TableCopy} holds rows. A
@@ -81,10 +84,45 @@ final class AbsentRows {
                 throw e;
               }
             });
-        runWithRows(execution);
+        addForeignKeys(session, tokens, execution);
       }
       connection.releaseSavepoint(start);
     }
+  }
+
+  /**
+   * Copied rows that collide cannot all be put back, and an eviction can remove a parent. The keys
+   * are then not validated, and the constraint monitor reports their orphans.
+   */
+  private void addForeignKeys(ScriptSession session, SqlTokens statement, Sql.Action execution)
+      throws SQLException {
+    Savepoint start = connection.setSavepoint();
+    try {
+      runWithRows(execution);
+    } catch (SQLException e) {
+      if (!ShadowConstraints.isCollision(e) || !statement.matches(0, "alter", "table")) {
+        throw e;
+      }
+      connection.rollback(start);
+      try {
+        session.runStatement(omitKeyValidation(statement));
+      } catch (SQLException unvalidatedFailure) {
+        throw SqlStates.isLockFailure(unvalidatedFailure) ? unvalidatedFailure : e;
+      }
+    }
+  }
+
+  /** Adds {@code NOT VALID} to each foreign key of an {@code ALTER TABLE} statement. */
+  private static String omitKeyValidation(SqlTokens statement) {
+    List<String> clauses = new ArrayList<>();
+    for (int start = 0; start < statement.size(); ) {
+      int end = statement.findUnnested(start, ",|;");
+      SqlTokens clause = statement.slice(start, end);
+      boolean isForeignKey = clause.matches(clause.findUnnested(0, "foreign"), "foreign", "key");
+      clauses.add(clause.getText() + (isForeignKey ? " NOT VALID" : ""));
+      start = end + 1;
+    }
+    return String.join(", ", clauses);
   }
 
   private boolean derivesLocalRows(SqlTokens statement, Sql.Action execution) throws SQLException {
@@ -98,9 +136,12 @@ final class AbsentRows {
     return BlockQueries.derivesLocalRows(connection, tableOids, execution);
   }
 
+  /** The later statements must not find the checks that the rows have relaxed. */
   private void runWithRows(Sql.Action execution) throws SQLException {
+    List<RelaxedChecks.Check> earlierChecks = new ArrayList<>();
     runAsAgent(
         () -> {
+          earlierChecks.addAll(RelaxedChecks.readChecks(connection));
           for (TableCopy copy : copies) {
             copy.restoreRows();
           }
@@ -110,6 +151,11 @@ final class AbsentRows {
         () -> {
           for (TableCopy copy : copies) {
             copy.deleteRestoredRows();
+          }
+          for (RelaxedChecks.Check check : RelaxedChecks.readChecks(connection)) {
+            if (!earlierChecks.contains(check)) {
+              ApplicationSettings.executeScript(connection, check.restoreStatement());
+            }
           }
         });
   }
