@@ -207,5 +207,27 @@ add_case("unchanged_unique_column_deadlock", "Two transactions that each insert 
 add_case("unchanged_unique_column_deadlock_control", "They commit on local tables (K31).", run_child_inserts_and_parent_saves, ["item"])
 
 
+def run_migration_of_published_row(weight):
+    with SmallCluster(TWO_OFFICES, "CREATE TABLE item (id bigint PRIMARY KEY, weight int);", ["item"]) as cluster:
+        cluster.run_sql(HUB_A, "CREATE PUBLICATION archive FOR TABLE item (id, weight) WITH (publish = 'insert, update')", is_admin=True)
+        cluster.run_sql(HUB_A, "SELECT pg_create_logical_replication_slot('archive', 'pgoutput')", is_admin=True)
+        cluster.cut_link(HUB_A)
+        cluster.run_sql(HUB_A, f"INSERT INTO item VALUES (1, {weight})")
+        script_path = cluster.write_file("check.sql", "ALTER TABLE item ADD CHECK (weight > 0)")
+        cluster.run_command("schema", "apply", script_path, "--allow-constraints", "--assume-current")
+        cluster.heal_link(HUB_A)
+        cluster.assert_converged()
+        # A synchronous commit flushes the migration's WAL, which decoding needs.
+        cluster.run_sql(HUB_A, "SET synchronous_commit = on", "CREATE TABLE flush_marker ()", is_admin=True)
+        insert_count = cluster.get_value(HUB_A, """SELECT count(*) FROM pg_logical_slot_peek_binary_changes(
+            'archive', NULL, NULL, 'proto_version', '1', 'publication_names', 'archive') WHERE get_byte(data, 0) = ascii('I')""", is_admin=True)
+        assert_equal(insert_count, 1, "the number of published inserts")
+        return "the insert is published once"
+
+
+add_case("migration_republishes_row", "A migration does not publish the insert of a row that violates its check again.", run_migration_of_published_row, -1)
+add_case("migration_republishes_row_control", "It does not publish a valid row again.", run_migration_of_published_row, 1)
+
+
 if __name__ == "__main__":
     sys.exit(run_cases(sys.argv[1:]))
