@@ -4,10 +4,14 @@
 
 **Cause.** One flag for each table recorded generated keys, and any delete cleared it.
 
-**Fix.** `rowship.generated_value` has a hash of each generated value, of any column that can become the key, also one that a later migration adds. A migration that
+**Fix.** `rowship.generated_value` has a hash of each generated value of the key, or of any column while there is no key, also one that a later migration adds. A migration that
 deletes or inserts removes the hashes that no row has. `table add` refuses while a key column has one.
 
-**Cost.** One row for each generated value of a seed row until `table add`, and a scan of the table when a later migration inserts or deletes.
+**The first version had a regression**, which a tester of the fixes found. It took the application's rows that a migration had updated or rewritten for seed rows, so a valid
+`table add` stayed refused. It also recorded 90 MB for three UUID columns of a 30 MB table. SQL cannot tell an updated row from an inserted one, so such values
+are now marked, and any delete clears them, as it cleared the flag. A partial delete thus still ends the refusal in that case.
+
+**Cost.** Up to 10,000 rows for each key column and migration until `table add`, and a scan of the table when a later migration inserts or deletes.
 
 **Test.** `ScriptEffectsIT.refusesToAddATableUntilEachSeedRowWithAGeneratedKeyIsDeleted` and `refusesToAddATableWhoseSeedRowsGotTheirKeysLater`.
 

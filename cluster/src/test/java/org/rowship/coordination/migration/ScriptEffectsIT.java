@@ -286,6 +286,25 @@ final class ScriptEffectsIT {
     cluster.runCommand("table", "add", table).assertFailure("once for each office");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          tag | name text | INSERT INTO tag VALUES ('seed') | ALTER TABLE tag ADD id uuid PRIMARY KEY DEFAULT gen_random_uuid()
+          label | name text, id uuid PRIMARY KEY DEFAULT gen_random_uuid() | UPDATE label SET name = upper(name); INSERT INTO label VALUES ('seed') | ALTER TABLE label ADD note text
+          """)
+  void addsATableThatHasOnlyTheApplicationsRowsLeft(
+      String table, String columns, String seedScript, String lastScript) throws Exception {
+    issueScript("CREATE TABLE %s (%s)".formatted(table, columns));
+    cluster.execute("head", "INSERT INTO %s VALUES ('own')".formatted(table));
+    issueScript(seedScript);
+    issueScript("DELETE FROM %s WHERE name = 'seed'".formatted(table));
+    issueScript(lastScript);
+    cluster.runCommand("table", "add", table).assertSuccess();
+  }
+
   @Test
   void addsATableWhoseSeedRowsHaveConstantKeys() throws Exception {
     issueScript(
