@@ -43,12 +43,13 @@ A single backlog without collisions never enters this code. No format changes, s
 ## Measurements
 
 Four cores held all offices, at a load average of 58 to 203 on 32 cores, so the times are rough. Each figure is one run. The CPU time is the returning office's.
-Except in the first row, each build replayed a copy of the same backlog, with agents that had just started.
+Except in the two rows of Y2's case, each build replayed a copy of the same backlog, with agents that had just started.
 
 | Backlog | Bounded reads alone | With causal order |
 |---|---|---|
 | Y2's case with 450,000 changes. Before: 43 s and 58 s of CPU; one editor: 4 s and 9 s | 15 s, 19 s of CPU | |
 | The same after a restart | 26 s, 28 s of CPU, 75,000 missing bases | 11 s, 15 s of CPU, 5,000 |
+| Y2's case with 900,000 changes. Before: over 120 s; one editor, with the new build: 8 s and 15 s | 23 s, 38 s of CPU | 9 s, 17 s of CPU |
 | 9 million changes, 3 million of them in turns; snapshot transfers disabled in the build | | 48 s, 106 s of CPU, no missing base, a peak of 220 MiB |
 | 1,056,000 changes of 4 offices, one in 11 in turns; two runs | 18 and 20 s, 33 and 29 s of CPU | 16 and 20 s, 23 and 27 s of CPU |
 | 960,000 changes that pass unique values among 4 offices | 65 s, 123 s of CPU | 36 s, 56 s of CPU |
