@@ -56,6 +56,7 @@ and *witness* for history sample.
 ## Apply and snapshot transfers
 
 - [Locks in apply](apply-locks.md): apply queues for row locks under a monitor, and is the victim of every deadlock.
+- [Interleaved backlogs](interleaved-backlogs.md): backlogs that depend on each other are applied in causal order.
 - [Replica triggers](replica-triggers.md): rows are written in parallel, and only their triggers wait for the preceding commit.
 - [Session settings](session-settings.md): users' SQL runs under the database's time zone and search path.
 - [Join order](join-order.md): the plans of apply do not depend on table statistics.
@@ -160,6 +161,7 @@ and *witness* for history sample.
 - [Earlier figures](earlier-figures.md): the measurements of 0.2.0 and 0.3.0, with 40 offices and against native replication.
 - [The cost of the fixes](cost-of-fixes.md): 0.4.0 against 0.3.0.
 - [Test time](test-time.md): what made the suite slow, and two causes of flaky tests.
+- [Intermittent tests](intermittent-tests.md): the races that a review of the tests found, and what it read without a finding.
 
 ## Bugs
 
@@ -341,8 +343,8 @@ J for rejected rows, Q for migrations, E for stops, V for wrong answers, Y for l
 - [L270](bug-L270-superseded-eviction.md): `office adopt` brought back an evicted row that was deleted.
 - [T300](bug-T300-report-after-outage.md): `uninstall` refused although `wait` had passed.
 - [S301](bug-S301-failed-tree-write.md): a failed write of `tree.json` was not repeated.
-- [T301](bug-T301-lost-set-aside-request.md): `conflict set-aside` waits for a lost request (open).
-- [T302](bug-T302-passed-unique-values.md): backlogs that pass unique values between offices are slow (open).
+- [T301](bug-T301-lost-set-aside-request.md): `conflict set-aside` waits for a lost request.
+- [T302](bug-T302-passed-unique-values.md): backlogs that pass unique values between offices were slow.
 - [C300](bug-C300-set-aside-lock-timeout.md): `conflict set-aside` failed at its first lock timeout.
 - [W320](bug-W320-insert-during-resolution.md): a resolution deletes a row that is inserted during the call.
 - [W321](bug-W321-late-token-release.md): a retired office's token release becomes a conflict.
@@ -398,3 +400,36 @@ J for rejected rows, Q for migrations, E for stops, V for wrong answers, Y for l
 - [Y3](bug-Y3-constraint-monitor-pause.md): the constraint monitor paused without a limit.
 - [N7](bug-N7-three-key-changes.md): offices listed different open conflicts after three key changes.
 - [N8](bug-N8-disputed-edit-listed-twice.md): two offices published one disputed edit, so it was listed twice.
+- [E5](bug-E5-restored-link-record.md): a restored hub trusted a restored `links.json`.
+- [H10](bug-H10-table-removal.md): around `table remove`, a table was emptied, revived or left stale.
+- [H12 and Y11](bug-H12-stale-delete.md): a stale delete or partial save overwrote a winner, and old conflicts slowed updates.
+- [H14](bug-H14-update-cascade.md): an eviction ran a cascade by `UPDATE` or dynamic SQL.
+- [H19](bug-H19-named-triggers-and-erasure.md): an unlogged row of a named trigger, and a protected row's loser after an erasure.
+- [H7](bug-H7-unfenced-old-primary.md): a reachable old primary was not fenced.
+- [H9](bug-H9-restored-late-edit.md): a retired office's later edits of protected rows won.
+- [H9](bug-H9-set-aside-undoes-edits.md): setting a late edit aside undid valid edits.
+- [K51](bug-K51-long-timeouts.md): waits with a timeout above 2 minutes (partly open).
+- [N10](bug-N10-renewal-looks-like-a-copy.md): a standby's promotion halted the office after a certificate renewal.
+- [N11](bug-N11-shaped-link-never-thin.md): a link behind a traffic shaper never got the encodings for thin links.
+- [N20](bug-N20-eviction-skips-replica-trigger.md): a migration's eviction skipped replica triggers.
+- [N21](bug-N21-text-search-configuration.md): a changed text search configuration made a generated column differ.
+- [N22](bug-N22-seed-rows-after-partial-delete.md): a delete of one seed row disabled the refusal of `table add`.
+- [N23](bug-N23-view-of-violating-row.md): a materialized view over a violating row blocked the migration.
+- [N24](bug-N24-not-null-of-replica-identity.md): `conflict set-aside` failed for a null in a replica identity.
+- [N25](bug-N25-local-key-to-violating-row.md): a local table's new foreign key defeated the handling of violating rows.
+- [N26](bug-N26-migration-republishes-row.md): a migration publishes a violating row's insert again.
+- [N27, N28](bug-N27-N28-return-needs-relaxed-check.md): an evicted row's return that needs a relaxed check was late, or never happened.
+- [N5](bug-N5-lastval-after-next-key.md): `lastval()` failed after `next_key()`.
+- [N9](bug-N9-partial-office-keeps-other-channels.md): a partial office kept other offices' segments while the head office was down.
+- [V1](bug-V1-trigger-after-failover.md): after a failover, a replica trigger missed changes.
+- [V2](bug-V2-old-backup.md): an old backup's last edits became false conflicts.
+- [V4](bug-V4-links-and-earlier-orphans.md): a deleted link returned, and offices disagreed on old orphans.
+- [V5](bug-V5-superuser-before-first-copy.md): a superuser counts no rows before a first copy (open).
+- [V7](bug-V7-forced-row-security.md): keeping a loser failed under forced row security.
+- [Y1](bug-Y1-recovery-fills-disk.md): crash recovery filled the disk after a repeated exchange.
+- [Y2](bug-Y2-rows-edited-in-turns.md): replay was quadratic if offices edited the same rows in turns.
+- [Y4](bug-Y4-snapshot-causes.md): the time that snapshot transfers lost under faults.
+- [Y6](bug-Y6-slow-comparisons.md): `wait` failed for 12 minutes, and blamed healthy offices.
+- [Y7](bug-Y7-tokens-behind-backlogs.md): token requests timed out behind other offices' backlogs.
+- [Y8](bug-Y8-known-conflicts.md): a snapshot transfer sent the whole conflict log again.
+- [Y9](bug-Y9-many-partitions.md): a catch-up filled the lock table.

@@ -255,3 +255,44 @@ The last office merged a snapshot for 159 s, mostly in attempts at an exchange, 
 
 **The checker also found six false conflicts,** all at one depot that had been restored from a base backup and was then disputed. It listed other offices' edits as superseded losers, although its own edits from just before the backup
 had replaced them. No edit was lost, and no conflict stayed open. It is a form of V2, and its cause was not traced.
+
+### The main job after the changes (de107664)
+
+These are other hosts of the same kind, and single runs with right copies. No uncapped link was taken for thin.
+
+| | Fast links | Depots on 10 Mbit/s |
+|---|---|---|
+| **Time, s** | **57** | **88** |
+| Limit, s | 25 at the median and 43 at the slowest of the earlier hosts | 41, at the measured 25.4 bytes |
+| First row logged: half, 90%, last, s | 1.2, 1.3, 1.4 | 1.3, 1.3, 1.4 |
+| Backlog logged | 22, 22, 27 | 59, 72, 88 |
+| Backlog applied | 35, 49, 57 | 60, 72, 88 |
+| Long tail, s | 8 | 16 |
+| Live edit over four links: typical, slowest 1%, ms | 137, 348 | 174, 483 |
+| Local commit at the median office: typical, slowest 1%, ms | 9.8, 32 | 5.3, 21 |
+| **Core time of the first 90%, in percent** | | |
+| Computing: applying backends | 57 | 44 |
+| Computing: the agent | 15 | 21 |
+| Computing: the WAL sender | 8 | 5 |
+| Computing: applications, background processes, kernel, tunnels | 6 | 7 |
+| Sending and receiving, in interrupts | 2 | 2 |
+| On disk | 0.4 | 0.4 |
+| Waiting for rows from the link, or for the first row | 2 | 8 |
+| Waiting for the agent, commit order or locks | 7 | 12 |
+| Waiting for the hypervisor | 2 | 1 |
+| Why the last ones were last | Slow hosts, with 117 and 135 core-seconds in backends against the median's 79 | The hypervisor took 73 core-seconds of the last; the one before needed 154 in backends |
+
+The returning depot's link turned thin after 2 s instead of 6, and carried whole rows for another 1.5 s instead of 8. The median office fell from 74 to 60 s, but that includes the change of hosts.
+
+**What stands in the way**
+
+| Goal | Reached | Obstacle |
+|---|---|---|
+| Fast links, the median in 30 s | 35 to 38 s | PostgreSQL alone needs 25 s, and the live edits take a fifth of the cores, which makes 31 s. The WAL sender's 8% [cannot be avoided](wal-sender.md) with a slot |
+| Fast links, the last within twice PostgreSQL alone | 1.7 and 2.0 times the slowest host's time | Met between the slowest hosts. It was not measured for each host with its stolen share, which changes by the minute |
+| 10 Mbit/s, the last in 60 s | 88 s; the median in 60 | CPU. The first hub was 94% busy, and passed on 34,000 changes/s where its link carries 49,000. The encodings and the longer run raise a depot's work from 120 to 192 core-seconds, and a slow depot's to 280, which is 70 s of its cores. Of the increase, 31 are in backends, which look up each update's base, and 32 in the agent, half of them in the link's thread. Applying a delta without its base would save the lookup, but the office could then not relay or restore that change |
+| 30 bytes a change | 25 | Met |
+| Live p99 of 300 ms | 307 to 348 ms, and 483 on thin links | Every stage [waits in the run queue](catch-up-latency.md), and the p99 is 125 to 228 ms without a catch-up |
+| Commit p99 of 20 ms | 26 to 32 ms, and 21 on thin links | A commit flushes the applier's WAL too, so [a quarter less costs a quarter of the catch-up](catch-up-latency.md#the-price-of-a-connection) |
+
+Not measured for this release: the `realistic` workload's bytes on 40 hosts, many depots that return at once, and a start of 40 offices on few cores.
