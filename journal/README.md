@@ -344,7 +344,7 @@ J for rejected rows, Q for migrations, E for stops, V for wrong answers, Y for l
 - [T300](bug-T300-report-after-outage.md): `uninstall` refused although `wait` had passed.
 - [S301](bug-S301-failed-tree-write.md): a failed write of `tree.json` was not repeated.
 - [T301](bug-T301-lost-set-aside-request.md): `conflict set-aside` waits for a lost request.
-- [T302](bug-T302-passed-unique-values.md): backlogs that pass unique values between offices were slow.
+- [T302](bug-T302-passed-unique-values.md): backlogs that pass unique values between offices are slow (partly open).
 - [C300](bug-C300-set-aside-lock-timeout.md): `conflict set-aside` failed at its first lock timeout.
 - [W320](bug-W320-insert-during-resolution.md): a resolution deletes a row that is inserted during the call.
 - [W321](bug-W321-late-token-release.md): a retired office's token release becomes a conflict.

@@ -60,3 +60,5 @@ The 9 million took 12 µs of CPU a change, and one editor's 900,000 took 13 befo
 **What stands in the way.** After a collision, a table with unique values is written on one connection, at about 25,000 changes a second. Joined segments have
 lost their transactions' boundaries, so each large batch still ends with provisional evictions: 11,561 in the run above, against 144,381. A backlog of ten times
 T302's case was not run; at that rate its replay would take over 5 minutes. The plain catch-up was not timed again.
+
+T302's own case, `passed_unique_values`, showed no gain: 106 s for 324,080 bookings beside a full test run, against 122 s for 414,216 before. It was not repeated on idle cores, so it stays a known issue.
