@@ -28,7 +28,7 @@ class StaleRevocationIT {
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN
-                  + "depot-2: {id: 4, parent: hub-1}\nbranch: {id: 5, parent: head}\ndepot-3: {id: 6, parent: hub-1, fallbacks: []}",
+                  + "depot-2: {id: 4, parent: hub-1}\nbranch: {id: 5, parent: head}\ndepot-3: {id: 6, parent: hub-1, fallbacks: []}\ndepot-4: {id: 7, parent: hub-1, fallbacks: []}",
               "rate: {token: true}\nitem: {}",
               "CREATE TABLE rate (id int PRIMARY KEY, value int DEFAULT 0); CREATE TABLE item (id int PRIMARY KEY, value int)")
           .withSeed(
@@ -141,6 +141,38 @@ class StaleRevocationIT {
     head.acquire("rate", formatKeys(1, 2));
     assertThat(cluster.queryString("head", READ_FIRST_VALUES)).isEqualTo(values);
     assertThat(cluster.queryLong("head", losers + " AND state = 'open'")).isEqualTo(2);
+  }
+
+  @Test
+  @Order(5)
+  void editsFromBeforeTheRetirementAreKeptAlthoughLateEditsFollow() throws Exception {
+    new TokenClient(cluster, "depot-4").acquire("rate", formatKeys(1));
+    cluster.waitUntilValue("head", "SELECT count(*) FROM rate WHERE _token_holder = 7", 1);
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.kill("depot-4", ProcessKind.AGENT);
+    cluster.execute(
+        "depot-4", "UPDATE rate SET value = 777 WHERE id = 1; INSERT INTO item VALUES (2, 777)");
+    cluster.runCommand("office", "retire", "depot-4").assertSuccess();
+    head.acquire("rate", formatKeys(1));
+    cluster.execute(
+        "depot-4", "UPDATE rate SET value = 888 WHERE id = 1; DELETE FROM item WHERE id = 2");
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.start("hub-1", ProcessKind.AGENT);
+    cluster.start("depot-4", ProcessKind.AGENT);
+    cluster.waitUntilValue("hub-1", "SELECT value FROM rate WHERE id = 1", 888);
+    cluster.kill("depot-4", ProcessKind.BOTH);
+
+    cluster.start("head", ProcessKind.AGENT);
+    cluster.waitUntilValue(
+        "head",
+        "SELECT string_agg(losing_row ->> 'value', ' ' ORDER BY losing_row ->> 'value') FROM rowship.conflict WHERE losing_office = 'depot-4'",
+        "777 888");
+    cluster.waitUntilValue(
+        "head",
+        "SELECT count(*) FROM rowship.conflict WHERE row_key ->> 'id' = '2' AND losing_office = 'depot-4'",
+        1);
+    cluster.waitUntilValue(
+        "head", "SELECT string_agg(value::text, ' ') FROM item WHERE id = 2", "777");
   }
 
   private static void retireOffice(String office) throws Exception {

@@ -51,6 +51,19 @@ public record RetirementRule(long cutoffMicros, boolean refusesLateEdits) {
   }
 
   /**
+   * Returns whether {@code change} is a late edit of a row from before the retirement, although
+   * {@code stored} may lack that row. {@code predecessor} is an unapplied change of it.
+   */
+  public boolean rejectsSuccessor(
+      Change change, @Nullable Stamp stored, @Nullable Change predecessor) {
+    return predecessor != null
+        && predecessor.stamp().editedAtMicros() <= cutoffMicros
+        && !change.base().equals(ChangeId.NONE)
+        && rejects(change, predecessor.stamp())
+        && WriterRule.wouldWin(change, stored);
+  }
+
+  /**
    * A snapshot has a row's last change without its base. If that has skipped versions, it can be
    * all that is left of valid edits, which a return to {@code stored} would undo.
    */

@@ -126,7 +126,7 @@ public abstract class ApplyDryRun implements LocalJob {
   protected List<Change> removeWriterViolations(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
     Catalog catalog = transaction.getCatalog();
-    List<Change> rejected = WriterCheck.findRejectedChanges(transaction, changes);
+    List<Change> rejected = WriterCheck.findRejectedChanges(transaction, changes, passedChanges);
     Set<ChangeId> rejectedIds = rejected.stream().map(Change::id).collect(Collectors.toSet());
     Set<RowKey> rejectedKeys = rejected.stream().map(Change::key).collect(Collectors.toSet());
     for (Change change : changes) {

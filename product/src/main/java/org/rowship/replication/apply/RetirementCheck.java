@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.RetirementRule;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
@@ -45,10 +46,13 @@ public final class RetirementCheck {
   /** Fails like {@link WriterCheck#checkChanges}, but only for late edits. */
   public static void checkChanges(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
-    WriterCheck.requireNoRejection(transaction, findRejectedChanges(transaction, changes));
+    WriterCheck.requireNoRejection(
+        transaction, findRejectedChanges(transaction, changes, Map.of()));
   }
 
-  static List<Change> findRejectedChanges(ApplyTransaction transaction, List<Change> changes)
+  /** {@code predecessors} are unapplied changes from earlier blocks of the same segment. */
+  static List<Change> findRejectedChanges(
+      ApplyTransaction transaction, List<Change> changes, Map<RowKey, Change> predecessors)
       throws SQLException {
     Set<Integer> retiredIds =
         transaction.getTopology().offices().stream()
@@ -74,13 +78,21 @@ public final class RetirementCheck {
               transaction.getTopology(),
               transaction.getOfficeId(),
               entry.getKey());
+      Map<RowKey, Change> firstChanges = new HashMap<>();
+      for (Change change : entry.getValue()) {
+        if (!change.isLink()) {
+          firstChanges.putIfAbsent(change.key(), predecessors.getOrDefault(change.key(), change));
+        }
+      }
       rejected.addAll(
           WriterCheck.filterByStoredStamp(
               transaction,
               entry.getValue().stream()
                   .filter(change -> rule.isLate(change) && isUserTable(transaction, change))
                   .toList(),
-              rule::rejects));
+              (change, stored) ->
+                  rule.rejects(change, stored)
+                      || rule.rejectsSuccessor(change, stored, firstChanges.get(change.key()))));
     }
     return rejected;
   }
@@ -105,6 +117,35 @@ public final class RetirementCheck {
       }
     }
     return timely;
+  }
+
+  /**
+   * Returns the changes of a protected row that precede its first late edit. The result is empty
+   * unless {@code changes} are a chain from one retired office that has such an edit.
+   */
+  static List<Change> findChangesBeforeLateEdit(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    if (changes.size() < 2 || changes.get(0).stamp().tokenHolder() == 0) {
+      return List.of();
+    }
+    int officeId = changes.get(0).id().getOfficeId();
+    for (int index = 1; index < changes.size(); index++) {
+      Change change = changes.get(index);
+      if (change.id().getOfficeId() != officeId
+          || !change.base().equals(changes.get(index - 1).id())) {
+        return List.of();
+      }
+    }
+    if (transaction.getTopology().offices().stream()
+        .noneMatch(office -> office.id() == officeId && office.retired())) {
+      return List.of();
+    }
+    int timelyCount = omitLateEdits(transaction.getConnection(), changes).size();
+    return timelyCount == 0
+            || timelyCount == changes.size()
+            || changes.get(timelyCount - 1).isLink()
+        ? List.of()
+        : changes.subList(0, timelyCount);
   }
 
   private static boolean isUserTable(ApplyTransaction transaction, Change change) {

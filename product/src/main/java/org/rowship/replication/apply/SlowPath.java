@@ -70,6 +70,35 @@ public final class SlowPath {
   static void applyChanges(
       ApplyTransaction transaction, List<Change> changes, Function<RowKey, List<Change>> newChanges)
       throws SQLException {
+    // A late edit is never restored, so its valid base must be logged before it is replaced.
+    Map<RowKey, List<Change>> prefixes = new HashMap<>();
+    for (Change change : changes) {
+      List<Change> prefix =
+          RetirementCheck.findChangesBeforeLateEdit(transaction, newChanges.apply(change.key()));
+      if (!prefix.isEmpty()) {
+        prefixes.put(change.key(), prefix);
+      }
+    }
+    if (prefixes.isEmpty()) {
+      mergeChanges(transaction, changes, newChanges);
+      return;
+    }
+    mergeChanges(
+        transaction,
+        changes.stream().filter(change -> prefixes.containsKey(change.key())).toList(),
+        key -> requireNonNull(prefixes.get(key)));
+    mergeChanges(
+        transaction,
+        changes,
+        key -> {
+          List<Change> chain = newChanges.apply(key);
+          return chain.subList(prefixes.getOrDefault(key, List.of()).size(), chain.size());
+        });
+  }
+
+  private static void mergeChanges(
+      ApplyTransaction transaction, List<Change> changes, Function<RowKey, List<Change>> newChanges)
+      throws SQLException {
     VersionVector.Builder committed = new VersionVector.Builder();
     Map<Integer, VersionVector.Builder> absentBasesByTableId = new HashMap<>();
     mergeRows(

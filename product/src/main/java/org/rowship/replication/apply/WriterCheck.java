@@ -40,7 +40,7 @@ public final class WriterCheck {
 
   /** {@code changes} must have the schema versions of their origins. */
   static void checkChanges(ApplyTransaction transaction, List<Change> changes) throws SQLException {
-    requireNoRejection(transaction, findRejectedChanges(transaction, changes));
+    requireNoRejection(transaction, findRejectedChanges(transaction, changes, Map.of()));
   }
 
   static void requireNoRejection(ApplyTransaction transaction, List<Change> rejected)
@@ -51,11 +51,14 @@ public final class WriterCheck {
     }
   }
 
-  static List<Change> findRejectedChanges(ApplyTransaction transaction, List<Change> changes)
+  /** {@code predecessors} are unapplied changes from earlier blocks of the same segment. */
+  static List<Change> findRejectedChanges(
+      ApplyTransaction transaction, List<Change> changes, Map<RowKey, Change> predecessors)
       throws SQLException {
     List<Change> violations = transaction.getCatalog().getWriterRule().findViolations(changes);
     List<Change> rejected = filterByStoredStamp(transaction, violations, WriterRule::wouldWin);
-    List<Change> lateEdits = RetirementCheck.findRejectedChanges(transaction, changes);
+    List<Change> lateEdits =
+        RetirementCheck.findRejectedChanges(transaction, changes, predecessors);
     return lateEdits.isEmpty()
         ? rejected
         : Stream.concat(rejected.stream(), lateEdits.stream()).toList();

@@ -33,6 +33,21 @@ class RetirementRuleTest {
   }
 
   @Test
+  void lateEditOfAnUnappliedInsertIsRejectedOnlyIfThatPrecedesTheRetirement() {
+    RowKey key = new RowKey(1, new byte[1]);
+    Change insert =
+        new Change(
+            key, 1, new byte[0], new Stamp(new ChangeId(3L << 48, 1), 1, 10, 0, 0), ChangeId.NONE);
+    Change delete =
+        new Change(key, 1, null, new Stamp(new ChangeId(3L << 48, 2), 2, 11, 0, 0), insert.id());
+    RetirementRule rule = new RetirementRule(10, false);
+    assertThat(rule.rejectsSuccessor(delete, null, insert)).isTrue();
+    assertThat(new RetirementRule(9, false).rejectsSuccessor(delete, null, insert)).isFalse();
+    Stamp replacement = new Stamp(new ChangeId(1L << 48, 1), 2, 13, 0, 0);
+    assertThat(rule.rejectsSuccessor(delete, replacement, insert)).isFalse();
+  }
+
+  @Test
   void otherOfficeJudgesOnlyFromARefusal() {
     assertThat(RetirementRule.create(false, 10L, null).cutoffMicros()).isEqualTo(Long.MAX_VALUE);
     assertThat(RetirementRule.create(false, 10L, 20L)).isEqualTo(new RetirementRule(20, true));
