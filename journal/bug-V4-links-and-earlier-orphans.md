@@ -6,12 +6,15 @@
 
 **Cause.** A duplicate that differs in a value, such as its creation time, is [deleted with its collider](evicted-duplicates.md) only if the unique columns have foreign keys.
 
-**Fix.** A column that is named like `user_id` or `userId` counts as a reference too. A wrong guess leaves a `superseded` loser that can be kept.
+**Failed attempt.** A column that was named like `user_id` or `userId` counted as a reference too. A wrong guess seemed harmless, because it leaves a `superseded` loser that can be kept.
+Two testers of the fixes then found ordinary tables of that shape: `UNIQUE (rack_id, slot_id)` for parcels, and `UNIQUE (tenant_id, external_id)` for invoices.
+Deleting the wrong one of two colliding rows also deleted the right one, and no conflict stayed open. A link that returns loses nothing, so the rule was removed before the release.
+
 Ending all automatic returns was rejected without a trial: two cars that compete for one parking slot need them.
 
-**Test.** `ApplicationConflictIT.deletingALinkDeletesItsEvictedDuplicate` had required the return of such a link, and now requires its superseded entry.
+**Test.** `ApplicationConflictIT.distinctRowWithIdColumnsReturnsAfterItsColliderIsDeleted`. `deletingALinkDeletesItsEvictedDuplicate` again requires the return of a link with other values.
 
-**What remains.** A link whose columns have other names and no foreign keys.
+**What remains.** This part of V4 is open.
 
 ## An orphan from before set-up
 

@@ -86,6 +86,30 @@ add_case("copy_to_across_rewrite", "`COPY table TO` in an older REPEATABLE READ 
 add_case("copy_to_across_rewrite_control", "So does `COPY (query) TO`.", run_copy_across_rewrite, "(SELECT amount FROM item)")
 
 
+def run_link_delete(has_foreign_keys):
+    references = ("REFERENCES person", "REFERENCES team") if has_foreign_keys else ("", "")
+    schema = """CREATE TABLE person (id bigint PRIMARY KEY); CREATE TABLE team (id bigint PRIMARY KEY);
+        CREATE TABLE member (id bigserial PRIMARY KEY, person_id bigint {}, team_id bigint {}, created_at timestamptz DEFAULT now(),
+                             UNIQUE (person_id, team_id));""".format(*references)
+    with SmallCluster(TWO_OFFICES, schema, ["person", "team", "member"], "INSERT INTO person VALUES (1); INSERT INTO team VALUES (1);") as cluster:
+        stop_agents(cluster, HUB_A)
+        for office in cluster.offices:
+            cluster.run_sql(office, "INSERT INTO member (person_id, team_id) VALUES (1, 1)")
+        start_agents(cluster, HUB_A)
+        cluster.assert_converged()
+        require_condition(lambda: cluster.get_value(HEAD, "SELECT count(*) FROM rowship.conflict WHERE state = 'open'"), "the eviction at head")
+        cluster.run_sql(HEAD, "DELETE FROM member WHERE person_id = 1 AND team_id = 1")
+        poll_condition(lambda: cluster.get_value(HEAD, "SELECT count(*) FROM member"), 15)
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT person_id, team_id FROM member", [])
+        return "the link stays deleted"
+
+
+add_case("deleted_link_returns", "A link that two offices added, and that was then deleted, stays deleted in a table without foreign keys.",
+         run_link_delete, False)
+add_case("deleted_link_returns_control", "It stays deleted in a table with foreign keys.", run_link_delete, True)
+
+
 def run_key_round_trip(office):
     with SmallCluster(FOUR_OFFICES, "CREATE TABLE item (id bigserial PRIMARY KEY, value int);", ["item"]) as cluster:
         rows = cluster.run_sql(office, "INSERT INTO item (value) SELECT generate_series(1, 100) RETURNING id, value")

@@ -1,15 +1,8 @@
 -- Two offices can insert the same fact under different surrogate keys, as in a many-to-many table. One row is then evicted, and
 -- would return when the other is deleted. So a delete also deletes the evicted duplicates that its office has.
 
--- Returns the numbers of the columns that belong to a foreign key, or are named like a reference, as user_id and userId are.
-CREATE OR REPLACE FUNCTION rowship.list_reference_columns(relation regclass) RETURNS smallint[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN ARRAY(SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = relation AND contype = 'f'
-    UNION SELECT attnum FROM pg_attribute WHERE attrelid = relation AND attname COLLATE "C" ~ '(_[iI][dD]|[a-z]I[dD])$');
-END $$;
-
 -- Returns whether the table's key is one column that is no part of a row's meaning, beside another unique or exclusion constraint.
--- That is a generated key, a UUID, or the key of a table with a unique combination of references.
+-- That is a generated key, a UUID, or the key of a table with a unique combination of foreign key columns.
 CREATE OR REPLACE FUNCTION rowship.query_surrogate_key(relation regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   referencing_columns smallint[] := ARRAY(SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = relation AND contype = 'f');
@@ -19,7 +12,7 @@ BEGIN
       JOIN pg_index u ON u.indrelid = k.indrelid AND NOT u.indisprimary AND (u.indisunique OR u.indisexclusion)
     WHERE k.indrelid = relation AND k.indisprimary AND k.indnkeyatts = 1 AND a.attnum <> ALL (referencing_columns)
       AND (a.atthasdef OR a.attidentity <> '' OR a.atttypid = 'uuid'::regtype
-        OR u.indnkeyatts > 1 AND u.indkey[0:u.indnkeyatts - 1] <@ rowship.list_reference_columns(relation)));
+        OR u.indnkeyatts > 1 AND u.indkey[0:u.indnkeyatts - 1] <@ referencing_columns));
 END $$;
 
 -- A trigger's plan evaluates it once, like rowship.has_replica_triggers.
@@ -57,7 +50,7 @@ BEGIN
   END IF;
 END $$;
 
--- Returns a statement for each unique combination of references, which calls rowship.delete_evicted_link for a trigger's old_rows.
+-- Returns a statement for each unique combination of foreign key columns, which calls rowship.delete_evicted_link for a trigger's old_rows.
 -- It reads all evictions of the table, so there is none if the rows have no column in which they could differ.
 CREATE OR REPLACE FUNCTION rowship.list_evicted_link_statements(relation regclass, table_id int) RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -66,10 +59,10 @@ BEGIN
     table_id, string_agg(format('v.losing_row ->> %L', attname), ', '), string_agg(format('concat(o.%I)', attname), ', '), string_agg(format('o.%I', attname), ', '))
   FROM pg_index u JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
   WHERE indrelid = relation AND indisunique AND indisvalid AND indpred IS NULL AND indnkeyatts > 1
-    AND indkey[0:indnkeyatts - 1] <@ rowship.list_reference_columns(relation)
+    AND indkey[0:indnkeyatts - 1] <@ ARRAY(SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = relation AND contype = 'f')
     AND indnkeyatts + 1 < (SELECT count(*) FROM rowship.get_columns(relation))
   GROUP BY indexrelid;
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.list_reference_columns, rowship.query_surrogate_key, rowship.has_surrogate_key, rowship.is_deletable_eviction, rowship.delete_evicted_duplicates,
+REVOKE ALL ON FUNCTION rowship.query_surrogate_key, rowship.has_surrogate_key, rowship.is_deletable_eviction, rowship.delete_evicted_duplicates,
   rowship.delete_evicted_link, rowship.list_evicted_link_statements FROM PUBLIC;

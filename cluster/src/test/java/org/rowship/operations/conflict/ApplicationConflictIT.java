@@ -22,7 +22,7 @@ class ApplicationConflictIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}\nuser_group: {}\nparking: {}\nrole: {}\nrole_link: {}\nrole_grant: {}\nshipment: {}\ninvoice_line: {}\nparcel: {}\nstock: {}",
+              "plain: {}\nindexed: {}\npartitioned: {}\nlabel: {}\nuser_group: {}\nparking: {}\nrole: {}\nrole_link: {}\nrole_grant: {}\nshipment: {}\ninvoice_line: {}\nparcel: {}\nstock: {}\nstored_parcel: {}\ntenant_invoice: {}",
               """
               CREATE TABLE plain (id int, site int, note text, PRIMARY KEY (id, site));
               CREATE TABLE indexed (LIKE plain INCLUDING ALL, UNIQUE (id));
@@ -42,6 +42,8 @@ class ApplicationConflictIT {
               CREATE TABLE parcel_low PARTITION OF parcel FOR VALUES FROM (0) TO (100);
               CREATE TABLE parcel_high PARTITION OF parcel DEFAULT;
               CREATE TABLE stock (id int PRIMARY KEY, version int);
+              CREATE TABLE stored_parcel (barcode text PRIMARY KEY, rack_id int, slot_id int, customer text, UNIQUE (rack_id, slot_id));
+              CREATE TABLE tenant_invoice (id bigserial PRIMARY KEY, tenant_id int, external_id text, customer text, UNIQUE (tenant_id, external_id));
               """)
           .withSeed(
               """
@@ -133,20 +135,44 @@ class ApplicationConflictIT {
     cluster.execute(
         "head",
         "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE losing_row -> 'user_id' = '4'");
-    // A row that differs in a natural key returns.
-    cluster.waitUntilValue("depot", "SELECT (SELECT plate FROM parking)", "LJ-1");
-    assertThat(cluster.queryStrings("depot", links)).containsExactly("4");
+    // The rows that differ in a value or in a natural key return.
+    cluster.waitUntilValue(
+        "depot",
+        "SELECT (SELECT string_agg(note, '') FROM user_group) || (SELECT plate FROM parking)",
+        "2LJ-1");
+    assertThat(cluster.queryStrings("depot", links)).containsExactly("3 2", "4");
     cluster.healLink("depot");
     cluster.waitUntilConverged();
 
-    assertEverywhere(cluster, links, "4");
+    assertEverywhere(cluster, links, "3 2", "4");
     assertEverywhere(
         cluster,
         "SELECT concat_ws(' ', losing_row -> 'user_id', state, kept) FROM rowship.conflict WHERE table_name = 'user_group' ORDER BY 1",
         "1 resolved winner",
         "2 resolved winner",
-        "3 superseded",
         "4 resolved loser");
+  }
+
+  @Test
+  void distinctRowWithIdColumnsReturnsAfterItsColliderIsDeleted() throws Exception {
+    String insert =
+        """
+        INSERT INTO stored_parcel VALUES ('%1$s', 1, 2, '%1$s');
+        INSERT INTO tenant_invoice (tenant_id, external_id, customer) VALUES (1, 'A-1', '%1$s')
+        """;
+    editConcurrently(cluster, insert.formatted("first"), insert.formatted("second"));
+
+    for (String table : List.of("stored_parcel", "tenant_invoice")) {
+      String states = "SELECT state FROM rowship.conflict WHERE table_name = '" + table + "'";
+      String customers = "SELECT customer FROM " + table;
+      waitUntilAsserted(() -> assertEverywhere(cluster, states, "open"));
+      assertEverywhere(cluster, customers, "second");
+
+      cluster.execute("head", "DELETE FROM " + table);
+
+      waitUntilAsserted(() -> assertEverywhere(cluster, customers, "first"));
+    }
+    cluster.waitUntilConverged();
   }
 
   @Test
