@@ -24,10 +24,12 @@ It answers only requests for samples, so a handshake is as before: the restored 
 **Cause.** One contradiction voids all matches of its origin, because a match then says nothing about lower counters. It voided the marker's sample of the shared edit too. That is the step which
 [the release's note](release-0.5.0.md) had not traced.
 
-**Fix.** A matching sample always proves its own change: equal IDs and edit times mean that it was made before the histories diverged.
+**Failed attempt.** A matching sample always proved its own change, on the assumption that equal IDs and edit times mean one change. A backfill keeps the row's earlier edit time, so two histories
+can have the same sample for different values. A tester of the fixes repeated a backfill of 20 rows after a resumed snapshot and a failover, and the first history's edits were in neither the table nor the conflict log.
+A false conflict loses nothing, so the rule was removed before the release.
 
-**Test.** `HubRollbackIT` no longer waits for the hub's stored acknowledgement, but removes it from the snapshot.
+**Test.** `HubRollbackIT` again waits for the hub's stored acknowledgement.
 
 ## What remains
 
-Edits that a neighbor got by a snapshot have no sample, except the last. That includes C400, which was not attempted. After a rollback, a shared edit without a sample in the marker is still disputed.
+Edits that a neighbor got by a snapshot have no sample, except the last. That includes C400, which was not attempted. After a rollback, a shared edit whose acknowledgement the snapshot lacks is still disputed.

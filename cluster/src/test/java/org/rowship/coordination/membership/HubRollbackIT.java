@@ -3,16 +3,22 @@ package org.rowship.coordination.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.log.Marks;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A hub is rolled back with its origin, and ships to one neighbor before another detects it. */
 class HubRollbackIT {
   private static final String HUB = "hub";
+  private static final int HEAD_ID = 1;
 
   @RegisterExtension
   static final TestCluster cluster =
@@ -33,11 +39,9 @@ class HubRollbackIT {
   @Test
   void mergesBothHistoriesWithoutHaltingAnotherOffice() throws Exception {
     String definition = HaltIT.pinOrigin(cluster, HUB);
-    cluster.waitUntilConverged();
-    cluster.executeAsAdmin(
-        HUB, "CREATE TABLE early_mark AS SELECT * FROM rowship.mark WHERE reader_id <> 2");
     cluster.execute(HUB, "INSERT INTO item VALUES (2, 'shared')");
     cluster.waitUntilConverged();
+    waitUntilAcknowledgementIsStored(2);
     cluster.cutLink("region");
     Path snapshot = cluster.copyDisk(HUB);
     cluster.start(HUB, ProcessKind.BOTH);
@@ -52,10 +56,6 @@ class HubRollbackIT {
 
     cluster.restoreDisk(HUB, snapshot);
     cluster.start(HUB, ProcessKind.DATABASE);
-    // The hub stores its marks later than a neighbor applies a row, so a snapshot can lack them.
-    cluster.executeAsAdmin(
-        HUB,
-        "DELETE FROM rowship.mark WHERE reader_id <> 2; INSERT INTO rowship.mark TABLE early_mark; DROP TABLE early_mark");
     cluster.executeAsAdmin(HUB, "SELECT setval('rowship.change_counter', " + counter + ", false)");
     cluster.execute(HUB, "INSERT INTO item SELECT i, 'second' FROM generate_series(200, 219) i");
     cluster.start(HUB, ProcessKind.AGENT);
@@ -95,6 +95,23 @@ class HubRollbackIT {
               "200 second open",
               formatConflicts(201, 209, "second resolved")));
       assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.adopted_row")).isZero();
+    }
+  }
+
+  /**
+   * The hub stores its marks later than a neighbor applies a row. An edit without a stored
+   * acknowledgement is disputed too.
+   */
+  private static void waitUntilAcknowledgementIsStored(int rowId) throws Exception {
+    ChangeId id =
+        new ChangeId(
+            cluster.queryLong(HUB, "SELECT _origin FROM item WHERE id = " + rowId),
+            cluster.queryLong(HUB, "SELECT _origin_counter FROM item WHERE id = " + rowId));
+    try (Connection connection = cluster.connectAsAdmin(HUB)) {
+      Waits.waitUntilAsserted(
+          () -> assertThat(new Marks(connection).getAcknowledged(HEAD_ID).contains(id)).isTrue());
+      // The marks commit asynchronously.
+      Sql.execute(connection, "CHECKPOINT");
     }
   }
 

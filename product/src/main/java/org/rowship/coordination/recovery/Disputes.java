@@ -117,8 +117,6 @@ record Disputes(
     if (!unproven.isEmpty()) {
       unproven = unproven.subtract(findProvenChanges(marker.samples(), List.of()));
     }
-    // In an origin with two histories, a match proves no other change, but still its own.
-    unproven = unproven.subtract(selector.findEqualChanges(marker.samples(), unproven));
     unproven = unproven.subtract(selector.findLoggedGaps(unproven.intersect(marker.gaps())));
     if (!marker.isDispute() && !unproven.intersect(context.log().getLogStart()).isEmpty()) {
       // A snapshot leaves no samples. The other neighbors have not learned the marker either.

@@ -20,9 +20,6 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.ship.LinkException;
-import org.rowship.storage.log.ChannelCursor;
-import org.rowship.storage.log.ChunkReader;
-import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentLog;
 
 /** Chooses the samples by which each neighbor can check its own history. */
@@ -72,43 +69,6 @@ final class SampleSelector {
         .filter(sample -> candidates.contains(sample.id()))
         .forEach(samples::add);
     return samples;
-  }
-
-  /** Returns those {@code candidates} that the log has with the edit time of their sample. */
-  VersionVector findEqualChanges(List<History.Sample> samples, VersionVector candidates)
-      throws SQLException {
-    VersionVector sampled =
-        HistorySamples.collectIds(samples).intersect(candidates).subtract(log.getLogStart());
-    Set<History.Sample> remote = new HashSet<>(samples);
-    VersionVector.Builder equal = new VersionVector.Builder();
-    for (int channel : sampled.countByOffice().keySet()) {
-      VersionVector remaining = sampled.filterOffice(channel);
-      ChannelCursor cursor =
-          new ChannelCursor(
-              log.getSharedEntries(),
-              channel,
-              log.skipEntriesWithout(remaining, Mark.START).getPosition(channel));
-      // The first segment with an ID has this office's version. A later one was only partly new.
-      for (LogEntry entry;
-          !remaining.isEmpty() && (entry = cursor.peek()) != null;
-          cursor.advance()) {
-        VersionVector shared = entry.segment().getVersionVector().intersect(remaining);
-        if (!shared.isEmpty()) {
-          ChunkReader.forEachBlock(
-              log.getStore(),
-              entry.segment(),
-              block ->
-                  block.stream()
-                      .map(
-                          change ->
-                              new History.Sample(change.id(), change.stamp().editedAtMicros()))
-                      .filter(sample -> shared.contains(sample.id()) && remote.contains(sample))
-                      .forEach(sample -> equal.add(VersionVector.of(sample.id()))));
-          remaining = remaining.subtract(shared);
-        }
-      }
-    }
-    return equal.build();
   }
 
   /** Returns those {@code candidates} that the log has as gaps. */
