@@ -433,3 +433,4 @@ J for rejected rows, Q for migrations, E for stops, V for wrong answers, Y for l
 - [Y7](bug-Y7-tokens-behind-backlogs.md): token requests timed out behind other offices' backlogs.
 - [Y8](bug-Y8-known-conflicts.md): a snapshot transfer sent the whole conflict log again.
 - [Y9](bug-Y9-many-partitions.md): a catch-up filled the lock table.
+- [N29](bug-N29-trigger-refuses-eviction.md): a replica trigger that refuses a migration's eviction blocks it (open).

@@ -77,3 +77,11 @@ Three offices on 32 idle cores, with 0.4.0 and f1ed6e80 in turn: the command abo
 | Bulk updates, the same | 34 / 30 / 34 | 32 / 35 / 51 |
 
 On many cores the catch-up is again slower than with 0.4.0, and slowest where commits were slow. That fits the backlog's throttle, which then uses a third of the connections, but it is still not tested. [On 40 hosts of 4 cores](where-the-time-goes.md), it is no slower.
+
+Three more testers then read and ran the new fixes, and filed 14 finds. Two were the same, and nine of the 13 were regressions. The worst filled the head office's disk in `table remove`, lost a backfill after a resumed memory snapshot,
+and deleted a distinct row because of a column's name. The last two rules were withdrawn. N14 and N29 are listed instead of repaired, and the last three repairs had no further tester.
+
+A reviewer checked each changed test up to 0311af69. One is weaker: `LostRetirementIT` now expects that a late edit stays if a snapshot carries it behind other missed edits, because undoing it had erased valid edits. That is part of H9.
+The cases of Y2, Y8, Y9, Y11 and T1 became tests that count work, so no test in the repository times them any more.
+
+The first full run, of f1ed6e80, had a load average of about 140 and took 38 minutes. All integration tests passed. The fingerprint's test failed, because it had been recorded before a rebase.

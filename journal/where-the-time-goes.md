@@ -296,3 +296,25 @@ The returning depot's link turned thin after 2 s instead of 6, and carried whole
 | Commit p99 of 20 ms | 26 to 32 ms, and 21 on thin links | A commit flushes the applier's WAL too, so [a quarter less costs a quarter of the catch-up](catch-up-latency.md#the-price-of-a-connection) |
 
 Not measured for this release: the `realistic` workload's bytes on 40 hosts, many depots that return at once, and a start of 40 offices on few cores.
+
+### The fault runs after the changes (0311af69)
+
+Each ran once, with a new seed and as the first one did. Three later repairs concern retirements, evicted links and the check of markers.
+
+| | `forty_hosts.txt`, seed 2702 | `forty_hosts_outage.txt`, seed 2703 |
+|---|---|---|
+| Faults; committed transactions | 139; 237,672 | 23; 241,408 |
+| Lost, doubled or misordered edits, false conflicts, second writers | None | None |
+| Transactions that had not left a destroyed disk | 12 | 0 |
+| Equal copies, in seconds after the last edit | **74** | **53** |
+| Caught up: half, 90%, last office | 7, 16, 53 | 7, 22, 34 |
+| Table exchanges after set-up | 31 | 0 |
+| Healthy token requests granted within 1 s | 59% of 7,055 | 72% of 19,762 |
+| Their most frequent causes of failure | Behind a backlog 1,093; no answer of the manager 928; pending 402 | Behind a backlog 4,651; pending 481 |
+
+These are the first fault runs at full size that keep the 2 minutes. They cannot say how much [causal order](interleaved-backlogs.md) and [the changes of the exchange](bug-Y4-snapshot-causes.md) each gained, nor how much the other hosts did.
+The goal for tokens, 99%, [is far away](bug-Y7-tokens-behind-backlogs.md).
+
+**Neither record passes the checker as it is.** It reports 34 and 19 client errors without a fault, and nothing else. Each is a lost connection or a statement timeout that the client's host dated
+0 to 68 ms before the start of a kill, a restore or a clock step of the same office, which that office's host dated. The hosts' clocks agree only within tens of milliseconds, and the checker allows no difference.
+The offsets were not measured, and the checker was not changed. It needs a stated tolerance for separate hosts, or both times from one clock.
