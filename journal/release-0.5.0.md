@@ -85,3 +85,4 @@ A reviewer checked each changed test up to 0311af69. One is weaker: `LostRetirem
 The cases of Y2, Y8, Y9, Y11 and T1 became tests that count work, so no test in the repository times them any more.
 
 The first full run, of f1ed6e80, had a load average of about 140 and took 38 minutes. All integration tests passed. The fingerprint's test failed, because it had been recorded before a rebase.
+The second, of 901e0810, passed the linters and all unit and integration tests. Its last phase failed, because H11's line in `known_issues/cases.txt` named a case that had not been added.

@@ -42,6 +42,11 @@ def run_keys_from_ticket_table(tables, declaration_sql=""):
         return "both rows are in the table"
 
 
+add_case("keys_from_local_sequence", "Keys from a local table's sequence differ between offices, or set-up asks for a declaration.",
+         run_keys_from_ticket_table, ["item"])
+add_case("keys_from_local_sequence_control", "They differ if the sequence's table is replicated.", run_keys_from_ticket_table, ["item", "ticket"])
+
+
 def run_join(join_sql):
     schema = "CREATE TABLE dock (dock_id bigint PRIMARY KEY, name text); CREATE TABLE visit (visit_id bigint PRIMARY KEY, dock_id bigint);"
     with SmallCluster((HEAD,), schema, ["dock", "visit"]) as cluster:
